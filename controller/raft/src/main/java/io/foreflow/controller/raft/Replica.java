@@ -6,6 +6,7 @@ import io.foreflow.controller.raft.disk.DiskStorage;
 import io.foreflow.controller.raft.logic.Loop;
 import io.foreflow.controller.raft.logic.RaftTiming;
 import io.foreflow.controller.raft.logic.ReplicaLogic;
+import io.foreflow.controller.raft.logic.StoredState;
 import io.foreflow.controller.raft.net.PeerLinks;
 import io.foreflow.controller.raft.net.PeerServer;
 import io.foreflow.wire.replica.Hello;
@@ -16,7 +17,6 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,13 +25,18 @@ import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /** A running replica: {@link ReplicaLogic} with real threads, sockets and files. */
-public final class Replica implements ReplicatedLog {
-    private final ReplicaLogic logic;
+public final class Replica extends ReplicaLogic {
     private final Deque<Runnable> closers;
 
-    private Replica(ReplicaLogic logic, Deque<Runnable> closers) {
-        this.logic = logic;
+    private Replica(
+            ReplicaConfig config,
+            StoredState stored,
+            StateMachine machine,
+            Environment world,
+            Deque<Runnable> closers) {
+        super(config.id(), config.peers(), RaftTiming.standard(config.electionTimeout()), stored, machine, world);
         this.closers = closers;
+        closers.push(super::close);
     }
 
     /**
@@ -51,29 +56,23 @@ public final class Replica implements ReplicatedLog {
             closers.push(applyThread::finish);
             Worker loop = new Worker("replica-raft");
             closers.push(loop::finish);
-            ReplicaLogic logic = new ReplicaLogic(
-                    config.id(),
-                    config.peers(),
-                    RaftTiming.standard(config.electionTimeout()),
-                    storage.recover(),
-                    machine,
-                    new ReplicaLogic.Environment(
-                            loop,
-                            applyThread,
-                            storage,
-                            links,
-                            new SecureRandom(),
-                            System::nanoTime,
-                            InstantSource.system(),
-                            onFailure));
-            closers.push(logic::close);
-            PeerServer server = new PeerServer(config.id(), config.peers().size(), new Inbox(config, network, logic));
+            Environment world = new Environment(
+                    loop,
+                    applyThread,
+                    storage,
+                    links,
+                    new SecureRandom(),
+                    System::nanoTime,
+                    InstantSource.system(),
+                    onFailure);
+            Replica replica = new Replica(config, storage.recover(), machine, world, closers);
+            PeerServer server = new PeerServer(config.id(), config.peers().size(), new Inbox(config, network, replica));
             closers.push(server::close);
             server.listen(network, listenAddress(config));
             storage.prepare();
-            links.start(logic::dismissed, logic::nameArrived);
-            logic.start();
-            return new Replica(logic, closers);
+            links.start(replica::dismissed, replica::nameArrived);
+            replica.start();
+            return replica;
         } catch (RuntimeException e) {
             closers.forEach(Runnable::run);
             throw e;
@@ -91,46 +90,6 @@ public final class Replica implements ReplicatedLog {
                         "{} is a loopback address on this machine, and other replicas are not, so this one listens on every address",
                         own);
         return new Address("0.0.0.0", own.port());
-    }
-
-    @Override
-    public CompletableFuture<Void> append(long term, byte[] entry) {
-        return logic.append(term, entry);
-    }
-
-    @Override
-    public CompletableFuture<Void> confirmLeadership(long term) {
-        return logic.confirmLeadership(term);
-    }
-
-    @Override
-    public long quietNanos(long term) {
-        return logic.quietNanos(term);
-    }
-
-    @Override
-    public void resign(long term, int successor) {
-        logic.resign(term, successor);
-    }
-
-    @Override
-    public void electAbove(long term, long used) {
-        logic.electAbove(term, used);
-    }
-
-    @Override
-    public Map<Integer, byte[]> exchangeNotes(byte[] own) {
-        return logic.exchangeNotes(own);
-    }
-
-    @Override
-    public int replicaCount() {
-        return logic.replicaCount();
-    }
-
-    @Override
-    public ReplicaStatus status() {
-        return logic.status();
     }
 
     /** Waits for the replica's threads, so never call it from one of them. */

@@ -26,21 +26,6 @@ public record ReplicaStatus(
         boolean caughtUp,
         List<Integer> unreachable) {
 
-    public ReplicaStatus notCaughtUp() {
-        return new ReplicaStatus(
-                role,
-                term,
-                lastIndex,
-                appliedIndex,
-                snapshotIndex,
-                storedBytes,
-                syncNanos,
-                awaited,
-                leader,
-                false,
-                unreachable);
-    }
-
     /** What a replica is doing. */
     public enum Role {
         /** Started, and asking its peers what its disk may have forgotten. */

@@ -8,6 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -36,6 +39,19 @@ record Directory(Path path) {
         }
     }
 
+    /** Unlike {@link CompletableFuture#supplyAsync}, it takes work that may throw an {@link IOException}. */
+    static <T> CompletableFuture<T> on(Executor thread, Callable<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        thread.execute(() -> {
+            try {
+                result.complete(work.call());
+            } catch (Exception | Error e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
     Path file(String kind, long number) {
         return path.resolve(kind + "-" + number);
     }
@@ -49,6 +65,14 @@ record Directory(Path path) {
                     .map(found -> Long.valueOf(found.substring(kind.length() + 1)))
                     .sorted()
                     .toList();
+        }
+    }
+
+    void deleteBelow(String kind, long end) throws IOException {
+        for (long number : numbers(kind)) {
+            if (number < end) {
+                Files.delete(file(kind, number));
+            }
         }
     }
 

@@ -1,9 +1,11 @@
 package io.foreflow.controller.raft.disk;
 
+import static io.foreflow.controller.raft.disk.Directory.on;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.Chores;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.controller.raft.logic.Storage;
@@ -12,7 +14,6 @@ import io.foreflow.wire.replica.LogRecord;
 import io.foreflow.wire.replica.Piece;
 import io.foreflow.wire.replica.PieceRequest;
 import io.foreflow.wire.replica.Position;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -23,10 +24,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** A replica's directory, locked against other processes. The log has a thread to itself, and snapshots another. */
@@ -40,9 +39,9 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final Directory directory;
     private final Optional<Size> quota;
     private final FileChannel lock;
-    private final ExecutorService logThread = thread("replica-log");
-    private final ExecutorService snapshotThread = thread("replica-snapshot");
-    private final ExecutorService spareThread = thread("replica-spare");
+    private final ExecutorService logThread = Chores.thread("replica-log");
+    private final ExecutorService snapshotThread = Chores.thread("replica-snapshot");
+    private final ExecutorService spareThread = Chores.thread("replica-spare");
     private final SegmentLog log;
     private final SnapshotFiles snapshots;
     /** A process may have died between a snapshot and its trim, so the quota waits for the trim that follows a start. */
@@ -212,21 +211,5 @@ public final class DiskStorage implements Storage, AutoCloseable {
         } catch (OverlappingFileLockException heldByThisProcess) {
             return false;
         }
-    }
-
-    private static <T> CompletableFuture<T> on(ExecutorService thread, Callable<T> work) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        thread.execute(() -> {
-            try {
-                result.complete(work.call());
-            } catch (Exception | Error e) {
-                result.completeExceptionally(e);
-            }
-        });
-        return result;
-    }
-
-    private static ExecutorService thread(String name) {
-        return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
     }
 }

@@ -32,8 +32,6 @@ record MovedFiles(Directory directory) {
     }
 
     void delete() throws IOException {
-        for (long replica : directory.numbers(MOVED)) {
-            Files.delete(directory.file(MOVED, replica));
-        }
+        directory.deleteBelow(MOVED, Long.MAX_VALUE);
     }
 }

@@ -1,12 +1,12 @@
 package io.foreflow.controller.raft.disk;
 
+import static io.foreflow.controller.raft.disk.Directory.on;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.foreflow.wire.replica.LogRecord;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -108,14 +109,18 @@ final class SegmentLog implements Closeable {
 
     /** Spares only save time, so they go before a quota is judged to be used up. */
     void deleteSpares() {
-        CompletableFuture.runAsync(this::deleteSparesNow, background).join();
+        Callable<?> deleting = () -> {
+            directory.deleteBelow(SPARE, Long.MAX_VALUE);
+            return null;
+        };
+        on(background, deleting).join();
     }
 
     /** Starts making the next file, which the first write would otherwise wait for. */
     CompletableFuture<FileChannel> prepareNext() {
         if (next == null) {
             long sequence = lastSequence + 1;
-            next = CompletableFuture.supplyAsync(() -> prepare(sequence), background);
+            next = on(background, () -> prepare(sequence));
         }
         return next;
     }
@@ -145,7 +150,10 @@ final class SegmentLog implements Closeable {
                 && highestIndexBySequence.firstEntry().getValue() <= index) {
             retired.add(highestIndexBySequence.pollFirstEntry().getKey());
         }
-        return CompletableFuture.runAsync(() -> retired.forEach(this::retire), background);
+        return on(background, () -> {
+            retire(retired);
+            return null;
+        });
     }
 
     @Override
@@ -213,57 +221,41 @@ final class SegmentLog implements Closeable {
         try {
             return prepareNext().join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof UncheckedIOException io ? io.getCause() : new IOException(e);
+            throw e.getCause() instanceof IOException io ? io : new IOException(e);
         }
     }
 
-    private FileChannel prepare(long sequence) {
-        try {
-            Path path = directory.file(LOG, sequence);
-            List<Long> spares = directory.numbers(SPARE);
-            if (!spares.isEmpty() && !Files.exists(path)) {
-                Path spare = directory.file(SPARE, spares.get(0));
-                try (FileChannel file = FileChannel.open(spare, WRITE)) {
-                    // Numbers start again when no file is sound, and its old header might then pass for this one's.
-                    Directory.writeFully(file, ByteBuffer.allocate(Segment.HEADER_BYTES));
-                    file.force(false);
-                }
-                directory.rename(spare, path);
+    private FileChannel prepare(long sequence) throws IOException {
+        Path path = directory.file(LOG, sequence);
+        List<Long> spares = directory.numbers(SPARE);
+        if (!spares.isEmpty() && !Files.exists(path)) {
+            Path spare = directory.file(SPARE, spares.get(0));
+            try (FileChannel file = FileChannel.open(spare, WRITE)) {
+                // Numbers start again when no file is sound, and its old header might then pass for this one's.
+                Directory.writeFully(file, ByteBuffer.allocate(Segment.HEADER_BYTES));
+                file.force(false);
             }
-            try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
-                // Small steps keep the syncs of the file in use from waiting behind this one.
-                ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_STEP_BYTES, segmentBytes));
-                for (file.position(file.size()); file.position() < segmentBytes; file.force(false)) {
-                    Directory.writeFully(file, zeros.clear());
-                }
-            }
-            directory.sync();
-            return FileChannel.open(path, WRITE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            directory.rename(spare, path);
         }
+        try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+            // Small steps keep the syncs of the file in use from waiting behind this one.
+            ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_STEP_BYTES, segmentBytes));
+            for (file.position(file.size()); file.position() < segmentBytes; file.force(false)) {
+                Directory.writeFully(file, zeros.clear());
+            }
+        }
+        directory.sync();
+        return FileChannel.open(path, WRITE);
     }
 
-    private void deleteSparesNow() {
-        try {
-            for (long spare : directory.numbers(SPARE)) {
-                Files.delete(directory.file(SPARE, spare));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void retire(long sequence) {
-        try {
+    private void retire(List<Long> sequences) throws IOException {
+        for (long sequence : sequences) {
             if (directory.numbers(SPARE).size() < SPARES_MAX) {
                 directory.rename(directory.file(LOG, sequence), directory.file(SPARE, sequence));
             } else {
                 Files.delete(directory.file(LOG, sequence));
                 directory.sync();
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

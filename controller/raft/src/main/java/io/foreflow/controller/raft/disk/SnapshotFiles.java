@@ -34,18 +34,12 @@ import java.util.zip.CheckedInputStream;
  * u32 "FFSN", u32 format version, u32 term, u64 index, u32 CRC32C of the body and then of the fields before it, the body
  * </pre>
  */
-final class SnapshotFiles {
+record SnapshotFiles(Directory directory) {
     private static final String SNAPSHOT = "snapshot";
     private static final int MAGIC = 0x4646534e;
     private static final int HEADER_BYTES = 24;
     /** Also the most that is left unsynced, so that the log's own syncs never wait long behind a snapshot. */
     private static final int PIECE_BYTES = 1 << 20;
-
-    private final Directory directory;
-
-    SnapshotFiles(Directory directory) {
-        this.directory = directory;
-    }
 
     /** Checks the newest snapshot, and returns its position. */
     Position recover() throws IOException {
@@ -122,11 +116,7 @@ final class SnapshotFiles {
     }
 
     void deleteBefore(long index) throws IOException {
-        for (long older : directory.numbers(SNAPSHOT)) {
-            if (older < index) {
-                Files.delete(directory.file(SNAPSHOT, older));
-            }
-        }
+        directory.deleteBelow(SNAPSHOT, index);
     }
 
     private static ByteBuffer fields(Position position) {

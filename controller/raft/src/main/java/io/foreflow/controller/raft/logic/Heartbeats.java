@@ -88,10 +88,7 @@ final class Heartbeats {
             unconfirmed.add(confirmation);
             confirmedNanos = clockNanos.getAsLong();
         }
-        incarnations
-                .others()
-                .forEach(peer -> incarnations.send(
-                        peer, PeerMessage.newBuilder().setTerm((int) ledTerm).setPing(confirmation.ping())));
+        incarnations.sendToAll(PeerMessage.newBuilder().setTerm((int) ledTerm).setPing(confirmation.ping()));
         onPong(incarnations.self(), (int) ledTerm, confirmation.ping(), 0);
         return confirmation.done();
     }

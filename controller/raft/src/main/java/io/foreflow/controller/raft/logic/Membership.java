@@ -15,11 +15,12 @@ import java.util.SplittableRandom;
  * every ballot, and replicas pass it to each other. Owned by the loop, except where noted.
  */
 final class Membership {
+    final ClusterName name;
+    final Generations generations;
+    final Moves moves;
+
     private final int self;
     private final int replicaCount;
-    private final ClusterName name;
-    private final Generations generations;
-    private final Moves moves;
     /** While this replica has no name: whose generations and moves it has been learning. */
     private volatile long likelyName = ClusterName.NONE;
 
@@ -45,18 +46,6 @@ final class Membership {
                 was.getMovesList().stream()
                         .filter(move -> move.getReplica() < replicaCount)
                         .toList());
-    }
-
-    ClusterName name() {
-        return name;
-    }
-
-    Generations generations() {
-        return generations;
-    }
-
-    Moves moves() {
-        return moves;
     }
 
     Member member() {

@@ -41,7 +41,7 @@ final class Probing {
         this.wallClock = wallClock;
         incarnations = parts.incarnations();
         membership = parts.membership();
-        generations = membership.generations();
+        generations = membership.generations;
         floor = parts.floor();
         dialled = configured;
     }
@@ -99,7 +99,7 @@ final class Probing {
     void count(int from, PeerMessage message, Answer own) {
         Answer answer = message.getAnswer();
         if (answer.getRecognised() != incarnations.incarnation()
-                || membership.name().strangers().contains(from)) {
+                || membership.name.strangers().contains(from)) {
             return;
         }
         if (floor.mayClaimAfter(from, answer) && generations.own() == Generations.UNCLAIMED) {
@@ -116,7 +116,7 @@ final class Probing {
     /** Dials each replica where it is now known to be. */
     void followMoves() {
         List<Address> was = dialled;
-        dialled = membership.moves().addresses();
+        dialled = membership.moves.addresses();
         incarnations
                 .others()
                 .filter(peer -> !dialled.get(peer).equals(was.get(peer)))
@@ -130,7 +130,7 @@ final class Probing {
 
     /** Says why this replica does not take part, or ignores a peer. */
     void complain() {
-        List<Integer> strangers = membership.name().strangers();
+        List<Integer> strangers = membership.name.strangers();
         if (!strangers.isEmpty()) {
             LOG.error(
                     "Ignoring replicas {}, whose directories belong to another cluster than this one's or each other's."

@@ -6,7 +6,6 @@ import io.foreflow.controller.raft.ReplicaStatus.Role;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.wire.replica.Ballot;
 import io.foreflow.wire.replica.PeerMessage;
-import io.foreflow.wire.replica.PieceRequest;
 import io.foreflow.wire.replica.Position;
 import io.foreflow.wire.replica.Refused;
 import io.foreflow.wire.replica.SnapshotOffer;
@@ -63,7 +62,6 @@ final class Raft {
     private final Heartbeats heartbeats;
     private final Applier applier;
     private final RaftTiming timing;
-    private final Storage storage;
     private final GuardedLoop loop;
     private final WriteBehind store;
     private final RaftMessages messages;
@@ -85,12 +83,11 @@ final class Raft {
         heartbeats = parts.heartbeats();
         applier = parts.applier();
         timing = parts.timing();
-        storage = parts.storage();
         loop = parts.loop();
         store = parts.store();
         messages = new RaftMessages(incarnations.count(), timing.appendMaxBytes());
-        snapshots = new Snapshots(stored.snapshot(), timing, applier, storage, store, messages, loop);
-        fetch = new SnapshotFetch(incarnations, storage, loop, this::install);
+        snapshots = new Snapshots(parts, stored.snapshot(), messages);
+        fetch = new SnapshotFetch(parts, fetched -> onOffer(fetched, true));
 
         // A forgotten vote in the floor's term may still count, so this replica treats its vote as spent.
         Ballot ballot = Ballot.newBuilder()
@@ -182,10 +179,6 @@ final class Raft {
         return snapshots.saved().getIndex();
     }
 
-    boolean acceptsLoss() {
-        return store.acceptsLoss();
-    }
-
     /** Only for a leader. The outcome is whether the entry committed in this term. */
     void propose(ByteString data, Consumer<Boolean> outcome) {
         long lastIndex = state.log().lastLogOrSnapshotIndex();
@@ -211,10 +204,7 @@ final class Raft {
 
     /** Only for a leader. It goes on in {@code nextTerm}, and the election starts at once. */
     void stepDown(int nextTerm, int successor) {
-        incarnations
-                .others()
-                .forEach(peer -> incarnations.send(
-                        peer, PeerMessage.newBuilder().setTerm(term()).setSuccessor(successor)));
+        incarnations.sendToAll(PeerMessage.newBuilder().setTerm(term()).setSuccessor(successor));
         node.toFollower(nextTerm);
         elections.standAfter(successor == incarnations.self() ? 0 : 3 * RaftTiming.TICKS_PER_TIMEOUT);
         timeOut();
@@ -303,7 +293,7 @@ final class Raft {
                 }
             }
             case PIECE -> fetch.onPiece(from, message.getPiece());
-            case PIECE_REQUEST -> servePiece(from, message.getPieceRequest());
+            case PIECE_REQUEST -> snapshots.servePiece(from, message.getPieceRequest());
             case DAMAGED_SNAPSHOT ->
                 snapshots.replace(message.getDamagedSnapshot(), "reached replica " + from + " damaged");
             default -> {
@@ -357,18 +347,6 @@ final class Raft {
             follower.resetRequestBackoff();
             node.sendAppendEntriesRequest(new ReplicaEndpoint(from));
         }
-    }
-
-    private void servePiece(int to, PieceRequest request) {
-        loop.when(
-                storage.readPiece(request),
-                piece -> piece.ifPresentOrElse(
-                        found -> incarnations.send(to, PeerMessage.newBuilder().setPiece(found)),
-                        () -> snapshots.replace(request.getIndex(), "is missing or cut short")));
-    }
-
-    private void install(SnapshotFetch.Offer fetched) {
-        onOffer(fetched, true);
     }
 
     private void onOffer(SnapshotFetch.Offer received, boolean fetched) {

@@ -75,6 +75,11 @@ final class ReplicaIncarnations {
                         .build());
     }
 
+    /** Safe from any thread. */
+    void sendToAll(PeerMessage.Builder message) {
+        others().forEach(peer -> send(peer, message.clone()));
+    }
+
     /** Zero if unknown. Safe from any thread. */
     long holder(int replica) {
         return holders.get(replica);

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * One replica, from a start to a stop. It probes its peers until it has a {@link VoteFloor}, and only then runs {@link
  * Raft}. Public methods are safe from any thread; all else is owned by the loop.
  */
-public final class ReplicaLogic implements ReplicatedLog {
+public class ReplicaLogic implements ReplicatedLog {
     /**
      * The world around a replica.
      *
@@ -67,8 +68,8 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     private record Proposal(long term, CompletableFuture<Void> done) {}
 
-    /** A status, whose {@code caughtUp} holds only until a time. */
-    private record Described(ReplicaStatus status, long untilNanos) {}
+    /** A status that says {@code caughtUp} only until a time, and the same for afterwards. */
+    private record Described(ReplicaStatus fresh, ReplicaStatus stale, long untilNanos) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLogic.class);
     private static final int TICKS_BETWEEN_COMPLAINTS = 30 * RaftTiming.TICKS_PER_TIMEOUT;
@@ -107,7 +108,7 @@ public final class ReplicaLogic implements ReplicatedLog {
         onFailure = world.onFailure();
         loop = new GuardedLoop(world.loop(), this::settle, this::fail);
         membership = new Membership(self, peers, stored);
-        generations = membership.generations();
+        generations = membership.generations;
         incarnations = new ReplicaIncarnations(self, peers.size(), membership, world.peers(), world.random());
         floor = new VoteFloor(self, peers.size(), stored);
         Heartbeats heartbeats = new Heartbeats(incarnations, world.clockNanos());
@@ -140,7 +141,7 @@ public final class ReplicaLogic implements ReplicatedLog {
      * @return whether the sender is superseded. Nobody dials it any more, so the caller must tell its {@link #dismissed}
      */
     public boolean receive(int from, PeerMessage message) {
-        if (!membership.name().admits(from, message, generations.showKinWith(message))) {
+        if (!membership.name.admits(from, message, generations.showKinWith(message))) {
             return false;
         }
         if (generations.isSuperseded(from, message.getGeneration())) {
@@ -183,7 +184,7 @@ public final class ReplicaLogic implements ReplicatedLog {
     public CompletableFuture<Void> move(int replica, Address address) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         loop.execute(() -> {
-            membership.moves().move(replica, address);
+            membership.moves.move(replica, address);
             followAndStoreMoves();
             parts.store().afterSync(() -> done.complete(null));
         });
@@ -193,7 +194,7 @@ public final class ReplicaLogic implements ReplicatedLog {
     /** The host name that the settings give a peer leads to the IP address that it has moved to. */
     public void nameArrived(int replica, Address at) {
         loop.execute(() -> {
-            membership.moves().nameArrived(replica, at);
+            membership.moves.nameArrived(replica, at);
             followAndStoreMoves();
         });
     }
@@ -213,7 +214,7 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     /** 0 until it has one. */
     public long clusterName() {
-        return membership.name().value();
+        return membership.name.value();
     }
 
     /** A process's connection has closed. If it was the leader, there is no need to wait out the timeout. */
@@ -272,11 +273,7 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     @Override
     public Map<Integer, byte[]> exchangeNotes(byte[] own) {
-        ByteString note = ByteString.copyFrom(own);
-        incarnations
-                .others()
-                .forEach(
-                        peer -> incarnations.send(peer, PeerMessage.newBuilder().setNote(note)));
+        incarnations.sendToAll(PeerMessage.newBuilder().setNote(ByteString.copyFrom(own)));
         Map<Integer, byte[]> taken = new HashMap<>();
         notes.keySet().forEach(peer -> Optional.ofNullable(notes.remove(peer))
                 .ifPresent(latest -> taken.put(peer, latest.toByteArray())));
@@ -291,9 +288,7 @@ public final class ReplicaLogic implements ReplicatedLog {
     @Override
     public ReplicaStatus status() {
         Described last = status;
-        return freshness.holds(last.untilNanos())
-                ? last.status()
-                : last.status().notCaughtUp();
+        return freshness.holds(last.untilNanos()) ? last.fresh() : last.stale();
     }
 
     @Override
@@ -374,7 +369,7 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     /** Only for an established leader of a cluster that has no name. */
     private void proposeName(Raft leader) {
-        ClusterName name = membership.name();
+        ClusterName name = membership.name;
         name.propose(leader.term(), parts.random().nextLong(1, Long.MAX_VALUE));
         long proposed = name.proposal().getName();
         storeMembership();
@@ -395,7 +390,7 @@ public final class ReplicaLogic implements ReplicatedLog {
                 .setProvisional(floor.isProvisional())
                 .setCatchUpTo(floor.catchUpTo())
                 .setJoined(raft != null || stored.ballot().isPresent())
-                .setAcceptsLoss(raft != null ? raft.acceptsLoss() : stored.acceptsLoss());
+                .setAcceptsLoss(parts.store().acceptsLoss());
     }
 
     private void tick() {
@@ -435,7 +430,7 @@ public final class ReplicaLogic implements ReplicatedLog {
         }
         running.settle();
 
-        if (membership.name().value() == ClusterName.NONE
+        if (membership.name.value() == ClusterName.NONE
                 && !naming
                 && running.isEstablished()
                 && !running.isResigning()) {
@@ -492,7 +487,7 @@ public final class ReplicaLogic implements ReplicatedLog {
         boolean leads = role == Role.LEADER;
         boolean follows = role == Role.FOLLOWER && !parts.heartbeats().isLeaderSilent();
         OptionalInt leader = raft != null && (leads || follows) ? raft.leader() : OptionalInt.empty();
-        ReplicaStatus described = new ReplicaStatus(
+        Function<Boolean, ReplicaStatus> saying = caughtUp -> new ReplicaStatus(
                 role,
                 term(),
                 last().getIndex(),
@@ -502,8 +497,9 @@ public final class ReplicaLogic implements ReplicatedLog {
                 parts.store().recentSyncNanos(),
                 floor.awaited(),
                 leader,
-                leader.isPresent(),
+                caughtUp,
                 leads ? contact.unreachable() : List.of());
-        return new Described(described, leads ? freshness.leaderUntilNanos() : freshness.followerUntilNanos());
+        long untilNanos = leads ? freshness.leaderUntilNanos() : freshness.followerUntilNanos();
+        return new Described(saying.apply(leader.isPresent()), saying.apply(false), untilNanos);
     }
 }

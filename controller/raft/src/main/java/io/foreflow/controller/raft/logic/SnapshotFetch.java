@@ -23,19 +23,15 @@ final class SnapshotFetch {
     /** After a damaged snapshot, so that fetching it over and over does not occupy both disks. */
     private static final int PAUSE_TICKS = 10 * RaftTiming.TICKS_PER_TIMEOUT;
 
-    private final ReplicaIncarnations incarnations;
-    private final Storage storage;
-    private final GuardedLoop loop;
+    private final ReplicaLogic.Parts parts;
     private final Consumer<Offer> onFetched;
     private @Nullable Offer offer;
     private long offset;
     private boolean writing;
     private int pausedTicks;
 
-    SnapshotFetch(ReplicaIncarnations incarnations, Storage storage, GuardedLoop loop, Consumer<Offer> onFetched) {
-        this.incarnations = incarnations;
-        this.storage = storage;
-        this.loop = loop;
+    SnapshotFetch(ReplicaLogic.Parts parts, Consumer<Offer> onFetched) {
+        this.parts = parts;
         this.onFetched = onFetched;
     }
 
@@ -65,7 +61,7 @@ final class SnapshotFetch {
             return;
         }
         writing = true;
-        loop.when(storage.writePiece(piece), sound -> {
+        parts.loop().when(parts.storage().writePiece(piece), sound -> {
             writing = false;
             offset += piece.getData().size();
             if (!piece.getLast()) {
@@ -77,17 +73,15 @@ final class SnapshotFetch {
                 onFetched.accept(current);
             } else {
                 LOG.warn("snapshot-{} from replica {} fails its checksum; asking for a new one", current.index(), from);
-                incarnations.send(from, PeerMessage.newBuilder().setDamagedSnapshot(current.index()));
+                parts.incarnations().send(from, PeerMessage.newBuilder().setDamagedSnapshot(current.index()));
                 pausedTicks = PAUSE_TICKS;
             }
         });
     }
 
     private void request(Offer from) {
-        incarnations.send(
-                from.leader(),
-                PeerMessage.newBuilder()
-                        .setPieceRequest(
-                                PieceRequest.newBuilder().setIndex(from.index()).setOffset(offset)));
+        PieceRequest.Builder next =
+                PieceRequest.newBuilder().setIndex(from.index()).setOffset(offset);
+        parts.incarnations().send(from.leader(), PeerMessage.newBuilder().setPieceRequest(next));
     }
 }

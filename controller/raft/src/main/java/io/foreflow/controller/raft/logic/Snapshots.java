@@ -1,6 +1,8 @@
 package io.foreflow.controller.raft.logic;
 
 import com.google.protobuf.ByteString;
+import io.foreflow.wire.replica.PeerMessage;
+import io.foreflow.wire.replica.PieceRequest;
 import io.foreflow.wire.replica.Position;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
@@ -14,12 +16,9 @@ import org.slf4j.LoggerFactory;
 final class Snapshots {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
 
+    private final ReplicaLogic.Parts parts;
     private final RaftTiming timing;
-    private final Applier applier;
-    private final Storage storage;
-    private final WriteBehind store;
     private final RaftMessages messages;
-    private final GuardedLoop loop;
     private Position saved;
     private long savedBytes;
     private long bytesSince;
@@ -29,21 +28,11 @@ final class Snapshots {
     /** Snapshots being written or restored. */
     private int busy;
 
-    Snapshots(
-            Position saved,
-            RaftTiming timing,
-            Applier applier,
-            Storage storage,
-            WriteBehind store,
-            RaftMessages messages,
-            GuardedLoop loop) {
+    Snapshots(ReplicaLogic.Parts parts, Position saved, RaftMessages messages) {
+        this.parts = parts;
         this.saved = saved;
-        this.timing = timing;
-        this.applier = applier;
-        this.storage = storage;
-        this.store = store;
         this.messages = messages;
-        this.loop = loop;
+        timing = parts.timing();
     }
 
     /** The latest snapshot on this replica's disk. */
@@ -63,6 +52,16 @@ final class Snapshots {
 
     void tick() {
         recentBytes /= 2;
+    }
+
+    void servePiece(int to, PieceRequest request) {
+        parts.loop().when(parts.storage().readPiece(request), piece -> {
+            if (piece.isPresent()) {
+                parts.incarnations().send(to, PeerMessage.newBuilder().setPiece(piece.get()));
+            } else {
+                replace(request.getIndex(), "is missing or cut short");
+            }
+        });
     }
 
     /** The state in memory is whole, so a snapshot that has gone bad on the disk is simply taken again. */
@@ -92,7 +91,7 @@ final class Snapshots {
         damaged = false;
         bytesSince = 0;
         Position position = Raft.positionAt(log, index);
-        loop.when(applier.snapshot(position), sizeBytes -> {
+        parts.loop().when(parts.applier().snapshot(position), sizeBytes -> {
             savedBytes = sizeBytes;
             markAt(log, position);
             adopt(position);
@@ -103,7 +102,7 @@ final class Snapshots {
     void restore(Position position) {
         busy++;
         bytesSince = 0;
-        loop.when(applier.restore(position.getIndex()), restored -> adopt(position));
+        parts.loop().when(parts.applier().restore(position.getIndex()), restored -> adopt(position));
     }
 
     private void markAt(RaftLog log, Position position) {
@@ -116,7 +115,7 @@ final class Snapshots {
         busy--;
         saved = Positions.later(saved, position);
         long index = saved.getIndex();
-        store.afterSync(() -> loop.when(storage.trim(index), trimmed -> {}));
+        parts.store().afterSync(() -> parts.loop().when(parts.storage().trim(index), trimmed -> {}));
     }
 
     /** Some covered entries stay in memory, so that a follower a little behind needs no snapshot. */

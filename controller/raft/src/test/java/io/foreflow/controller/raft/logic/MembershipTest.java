@@ -53,9 +53,9 @@ class MembershipTest {
 
     @Test
     void survivorsThatAreRecoveredIntoASmallerClusterShareANewName() {
-        long name = start(0, 3, ballotOf(0, 5).setAcceptsLoss(true)).name().value();
+        long name = start(0, 3, ballotOf(0, 5).setAcceptsLoss(true)).name.value();
 
-        assertThat(start(1, 3, ballotOf(4, 5).setAcceptsLoss(true)).name().value())
+        assertThat(start(1, 3, ballotOf(4, 5).setAcceptsLoss(true)).name.value())
                 .isEqualTo(name);
         assertThat(name).isNotIn(0L, 9L);
     }
@@ -73,14 +73,14 @@ class MembershipTest {
                 true);
         Membership restarted = start(0, 3, Ballot.newBuilder().setMember(next.member()));
 
-        restarted.name().propose(4, 88);
+        restarted.name.propose(4, 88);
 
-        assertThat(restarted.name().proposal().getName()).isEqualTo(77);
+        assertThat(restarted.name.proposal().getName()).isEqualTo(77);
     }
 
     @Test
     void aNamelessLogBelievesAMajorityButNotOneStartingPeer() {
-        ClusterName name = start(0, 3, Ballot.newBuilder()).name();
+        ClusterName name = start(0, 3, Ballot.newBuilder()).name;
 
         assertThat(name.admits(1, from(8, 0).build(), false)).isFalse();
         assertThat(name.strangers()).containsExactly(1);
@@ -89,7 +89,7 @@ class MembershipTest {
 
     @Test
     void anEmptyDirectoryJoinsNeitherOfTwoClusters() {
-        ClusterName empty = start(0, 3).name();
+        ClusterName empty = start(0, 3).name;
         empty.admits(1, from(8, 0).build(), false);
         empty.admits(2, from(9, 0).build(), false);
         assertThat(empty.strangers()).containsExactly(1, 2);
@@ -104,7 +104,7 @@ class MembershipTest {
         named.learnFrom(0, empty.stamp(PeerMessage.newBuilder()).build(), true);
         empty.learnFrom(2, named.stamp(PeerMessage.newBuilder()).build(), false);
 
-        assertThat(named.generations().latest()).containsOnly(0L);
-        assertThat(empty.generations().latest()).containsOnly(0L);
+        assertThat(named.generations.latest()).containsOnly(0L);
+        assertThat(empty.generations.latest()).containsOnly(0L);
     }
 }
