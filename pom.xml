@@ -30,6 +30,7 @@
     <module>controller/raft</module>
     <module>controller/server</module>
     <module>event-logs</module>
+    <module>lab/fixtures</module>
     <module>lab/scenario</module>
     <module>lab/traces</module>
     <module>lab/baselines</module>

@@ -33,6 +33,12 @@
       <artifactId>snmp4j</artifactId>
       <version>3.13.2</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-fixtures</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

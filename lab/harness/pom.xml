@@ -53,5 +53,10 @@
       <artifactId>foreflow-controller</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-fixtures</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

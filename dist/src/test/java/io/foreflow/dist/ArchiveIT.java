@@ -6,12 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
-import io.foreflow.common.Processes;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
+import io.foreflow.lab.fixtures.Descendants;
+import io.foreflow.lab.fixtures.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,7 +64,7 @@ class ArchiveIT {
     @AfterEach
     void stop() throws InterruptedException {
         for (Process process : started) {
-            List<ProcessHandle> children = Processes.descendantsOf(process.toHandle());
+            List<ProcessHandle> children = Descendants.of(process.toHandle());
             process.destroyForcibly().waitFor();
             children.forEach(ProcessHandle::destroyForcibly);
         }

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
 import io.foreflow.common.kubernetes.ApiServer;
-import io.foreflow.common.net.Ports;
+import io.foreflow.lab.fixtures.Ports;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

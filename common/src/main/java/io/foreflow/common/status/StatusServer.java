@@ -13,6 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -92,10 +93,14 @@ public final class StatusServer implements AutoCloseable {
         return this;
     }
 
-    /** The token is the secret itself, if that is known yet. It is asked for at each action, so it must not block. */
-    public StatusServer listen(Address address, Network network, Supplier<Optional<String>> adminToken) {
-        network.listen(loop, address, prepare(network, adminToken));
-        return this;
+    /**
+     * Returns the port that it has bound. The token is the secret itself, if that is known yet. It is asked for at each action,
+     * so it must not block.
+     */
+    public int listen(Address address, Network network, Supplier<Optional<String>> adminToken) {
+        return ((InetSocketAddress) network.listen(loop, address, prepare(network, adminToken))
+                        .localAddress())
+                .getPort();
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StatusServerTest {
-    private static final Ports PORTS = new Ports();
 
     private final AtomicInteger drains = new AtomicInteger();
     private final StatusServer server = new StatusServer()
@@ -40,7 +38,7 @@ class StatusServerTest {
     @TempDir
     Path directory;
 
-    private final Address address = Address.loopback(PORTS.next());
+    private Address address = Address.loopback(0);
 
     @AfterEach
     void stop() {
@@ -50,9 +48,8 @@ class StatusServerTest {
     @Test
     void servesStateAndMetrics() {
         server.metrics().counter("foreflow.fetches").increment(3);
-        AtomicInteger late = server.listen(Optional.of(address), Network.PLAIN, Optional.empty())
-                .metrics()
-                .gauge("foreflow.late", new AtomicInteger(7));
+        listen(Network.PLAIN, Optional.empty());
+        AtomicInteger late = server.metrics().gauge("foreflow.late", new AtomicInteger(7));
         try (StatusClient client = new StatusClient(Network.PLAIN)) {
             assertThat(client.get(address, "/api/status").join().body()).isEqualTo("{\"leader\":2}");
             assertThat(client.get(address, "/metrics").join().body())
@@ -64,7 +61,7 @@ class StatusServerTest {
     /** The pauses stand for what handshakes cost a command on a busy machine. */
     @Test
     void aClientsOwnWorkIsNotHeldAgainstANode() {
-        server.listen(Optional.of(address), Network.PLAIN, Optional.empty());
+        listen(Network.PLAIN, Optional.empty());
         try (StatusClient client = new StatusClient(Network.PLAIN)) {
             client.waiting(Duration.ofMinutes(1)).get(address, "/api/status").join();
             Thread test = Thread.currentThread();
@@ -89,7 +86,8 @@ class StatusServerTest {
 
     @Test
     void aHungNodeIsUnhealthy() {
-        server.health(neverRuns -> {}, () -> true).listen(Optional.of(address), Network.PLAIN, Optional.empty());
+        server.health(neverRuns -> {}, () -> true);
+        listen(Network.PLAIN, Optional.empty());
         try (StatusClient client = new StatusClient(Network.PLAIN)) {
             assertThat(client.get(address, "/health").join().code()).isEqualTo(503);
         }
@@ -99,7 +97,7 @@ class StatusServerTest {
     void withoutTlsAnActionTakesTheToken() throws IOException {
         Optional<Path> token = Optional.of(directory.resolve("token"));
         Optional<Path> guess = Optional.of(Files.writeString(directory.resolve("guess"), "secret"));
-        server.listen(Optional.of(address), Network.PLAIN, token);
+        listen(Network.PLAIN, token);
         try (StatusClient client = new StatusClient(Network.PLAIN)) {
             assertThat(client.get(address, "/api/drain").join().code()).isEqualTo(405);
             assertThat(client.post(address, "/api/drain", Optional.empty())
@@ -114,7 +112,7 @@ class StatusServerTest {
 
     @Test
     void withTlsAnActionTakesAnOperatorOfTheSameAuthority() throws IOException {
-        server.listen(Optional.of(address), network("ours", "controller0"), Optional.empty());
+        listen(network("ours", "controller0"), Optional.empty());
         assertThat(drain(network("ours", "agent0")).code()).isEqualTo(403);
         assertThatThrownBy(() -> drain(network("theirs", "operator0"))).isInstanceOf(CompletionException.class);
         assertThatThrownBy(() -> drain(Network.PLAIN)).isInstanceOf(CompletionException.class);
@@ -131,12 +129,17 @@ class StatusServerTest {
 
     @Test
     void aPortInUseIsBadInput() {
-        server.listen(Optional.of(address), Network.PLAIN, Optional.empty());
+        listen(Network.PLAIN, Optional.empty());
         try (StatusServer second = new StatusServer()) {
             assertThatThrownBy(() -> second.listen(Optional.of(address), Network.PLAIN, Optional.empty()))
                     .isInstanceOf(BadInputException.class)
                     .hasMessageContaining("cannot listen on " + address);
         }
+    }
+
+    private void listen(Network network, Optional<Path> tokenFile) {
+        Optional<String> token = tokenFile.map(AdminToken::readOrCreate);
+        address = Address.loopback(server.listen(address, network, () -> token));
     }
 
     private Reply drain(Network network) {

@@ -4,13 +4,13 @@ import static io.foreflow.agent.scheduler.TestHost.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
+import io.foreflow.lab.fixtures.ListedOutput;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;

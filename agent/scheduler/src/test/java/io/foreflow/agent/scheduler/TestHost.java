@@ -1,7 +1,6 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
@@ -9,6 +8,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Size;
+import io.foreflow.lab.fixtures.ListedOutput;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;

@@ -3,10 +3,10 @@ package io.foreflow.agent.measure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
+import io.foreflow.lab.fixtures.ListedOutput;
 import io.foreflow.wire.ShuffleReport;
 import java.util.HashSet;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.fixtures.ListedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.protocol.relay.RackRelay;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,9 +1,9 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.lab.fixtures.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -3,9 +3,9 @@ package io.foreflow.controller.raft;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Size;
+import io.foreflow.lab.fixtures.Ports;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.controller.raft.Replica;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.raft.command.ReplicaCommand;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.Transfers;
 import java.io.IOException;

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
@@ -15,6 +14,7 @@ import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Nights;
 import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.controller.raft.NotLeaderException;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;

@@ -6,11 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.core.Fixtures;
 import io.foreflow.controller.core.RecordedGuidance;
 import io.foreflow.controller.warmup.MemoryLog;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.client.AgentClient;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

@@ -4,10 +4,10 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.emulator.tunnel.Duplex;
+import io.foreflow.lab.fixtures.ListedOutput;
 import io.foreflow.lab.protocolsim.Violation.Promise;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

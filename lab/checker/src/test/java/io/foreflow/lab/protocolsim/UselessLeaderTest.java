@@ -4,8 +4,8 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.fixtures.ListedOutput;
 import io.foreflow.lab.protocolsim.Weather.Spell;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

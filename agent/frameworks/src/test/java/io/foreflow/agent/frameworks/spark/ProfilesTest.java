@@ -2,9 +2,9 @@ package io.foreflow.agent.frameworks.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.fixtures.ListedOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,8 +2,8 @@ package io.foreflow.agent.frameworks.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.fixtures.ListedOutput;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

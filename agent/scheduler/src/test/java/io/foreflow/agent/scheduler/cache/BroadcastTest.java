@@ -4,9 +4,9 @@ import static io.foreflow.agent.scheduler.TestHost.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.scheduler.CacheHost;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.fixtures.ListedOutput;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.wire.replica.PeerMessage;
 import java.io.DataOutputStream;
 import java.io.IOException;

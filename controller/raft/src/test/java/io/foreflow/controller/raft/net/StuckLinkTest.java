@@ -3,8 +3,8 @@ package io.foreflow.controller.raft.net;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.wire.replica.PeerMessage;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.foreflow.lab.harness.launch;
 
 import io.foreflow.common.Processes;
 import io.foreflow.common.settings.Address;
+import io.foreflow.lab.fixtures.Descendants;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -83,7 +84,7 @@ public final class Child {
     /** The process, and then its descendants. */
     public List<ProcessHandle> family() {
         Process present = process;
-        return Stream.concat(Stream.of(present.toHandle()), Processes.descendantsOf(present.toHandle()).stream())
+        return Stream.concat(Stream.of(present.toHandle()), Descendants.of(present.toHandle()).stream())
                 .toList();
     }
 

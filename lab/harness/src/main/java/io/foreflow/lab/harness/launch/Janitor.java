@@ -1,7 +1,7 @@
 package io.foreflow.lab.harness.launch;
 
-import io.foreflow.common.Processes;
 import io.foreflow.lab.FileTrees;
+import io.foreflow.lab.fixtures.Descendants;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -68,7 +68,7 @@ final class Janitor {
         String entry = MARK_VARIABLE + "=" + mark + "\0";
         return ProcessHandle.allProcesses()
                 .filter(process -> environmentOf(process).contains(entry))
-                .flatMap(process -> Stream.concat(Stream.of(process), Processes.descendantsOf(process).stream()))
+                .flatMap(process -> Stream.concat(Stream.of(process), Descendants.of(process).stream()))
                 .toList();
     }
 
