@@ -22,9 +22,13 @@ public class BadInputException extends RuntimeException {
 
     /** Says what could not be done with a file, and then why, in words instead of an exception's name. */
     public static BadInputException ofFile(String failure, IOException cause) {
+        return new BadInputException(describe(failure, cause), cause);
+    }
+
+    public static String describe(String failure, IOException cause) {
         String file = cause instanceof FileSystemException named ? named.getFile() : null;
         String where = file == null || failure.contains(file) ? "" : file + ": ";
-        return new BadInputException(failure + ": " + where + reason(cause), cause);
+        return failure + ": " + where + reason(cause);
     }
 
     public int exitStatus() {

@@ -6,6 +6,8 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,22 +19,25 @@ public final class Spool extends OutputStream {
     private static final Duration EXIT_PATIENCE = Duration.ofSeconds(1);
 
     private final OutputStream out;
+    private final Executor writer;
     private final int capacityBytes;
     private ByteArrayOutputStream waiting = new ByteArrayOutputStream();
     private long droppedBytes;
-    private boolean writing;
 
-    private Spool(OutputStream out, int capacityBytes) {
+    /** To errors, as of a full disk, since the last write that worked. The writer owns it. */
+    private long lostBytes;
+
+    private Spool(OutputStream out, Executor writer, int capacityBytes) {
+        this.writer = writer;
         this.out = out;
         this.capacityBytes = capacityBytes;
     }
 
     /** It lasts as long as the process, which gives it a moment to finish when it exits. A kill does not. */
     public static Spool before(OutputStream out, String threadName, int capacityBytes) {
-        Spool spool = new Spool(out, capacityBytes);
-        Thread writer = new Thread(spool::writeForever, threadName);
-        writer.setDaemon(true);
-        writer.start();
+        Spool spool = new Spool(out, Chores.thread(threadName), capacityBytes);
+        // Later, when there is most to log, no thread may be left to start.
+        spool.writer.execute(() -> {});
         Runtime.getRuntime().addShutdownHook(new Thread(() -> spool.awaitWritten(EXIT_PATIENCE)));
         return spool;
     }
@@ -50,68 +55,44 @@ public final class Spool extends OutputStream {
     /** Takes all of the bytes or none. */
     @Override
     public synchronized void write(byte[] bytes, int offset, int length) {
+        if (waiting.size() == 0 && droppedBytes == 0 && length > 0) {
+            writer.execute(this::writeOut);
+        }
         if (droppedBytes > 0 || length > capacityBytes - waiting.size()) {
             droppedBytes += length;
         } else {
             waiting.write(bytes, offset, length);
         }
-        notifyAll();
     }
 
     /** Returns whether everything was written in time. */
-    synchronized boolean awaitWritten(Duration patience) {
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
-        try {
-            while ((writing || hasWork()) && deadlineNanos - System.nanoTime() > 0) {
-                TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        return !writing && !hasWork();
+    boolean awaitWritten(Duration patience) {
+        return CompletableFuture.supplyAsync(() -> true, writer)
+                .completeOnTimeout(false, patience.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
-    private boolean hasWork() {
-        return waiting.size() > 0 || droppedBytes > 0;
-    }
-
-    private void writeForever() {
-        try {
-            for (long lostBytes = 0; ; ) {
-                lostBytes = writeOut(take(), lostBytes);
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    /** Returns how much has been lost to errors, as of a full disk, since the last write that worked. */
-    private long writeOut(ByteArrayOutputStream batch, long lostBytes) {
+    private void writeOut() {
+        ByteArrayOutputStream batch = take();
         try {
             if (lostBytes > 0) {
                 out.write(notice(lostBytes));
             }
             batch.writeTo(out);
             out.flush();
-            return 0;
+            lostBytes = 0;
         } catch (IOException e) {
-            return lostBytes + batch.size();
+            lostBytes += batch.size();
         }
     }
 
-    private synchronized ByteArrayOutputStream take() throws InterruptedException {
-        writing = false;
-        notifyAll();
-        while (!hasWork()) {
-            wait();
-        }
+    private synchronized ByteArrayOutputStream take() {
         ByteArrayOutputStream batch = waiting;
         if (droppedBytes > 0) {
             batch.writeBytes(notice(droppedBytes));
         }
         waiting = new ByteArrayOutputStream();
         droppedBytes = 0;
-        writing = true;
         return batch;
     }
 

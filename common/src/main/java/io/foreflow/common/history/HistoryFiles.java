@@ -74,41 +74,15 @@ public final class HistoryFiles {
             OutputStream direct = new FileOutputStream(file.toFile(), true);
             boolean spooled = mustNotWait && !Files.getFileStore(file).type().equals("tmpfs");
             OutputStream out = spooled ? Spool.before(direct, "history", SPOOL_BYTES) : direct;
-            return new Lines(out, node, mustNotWait);
+            return new Lines(out, node, mustNotWait, new AtomicLong());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static void append(OutputStream out, long atMicros, String node, String event, Object[] fields) {
-        Map<Object, Object> line = new LinkedHashMap<>();
-        line.put("at_us", atMicros);
-        line.put("node", node);
-        line.put("event", event);
-        for (int i = 0; i < fields.length; i += 2) {
-            line.put(fields[i], fields[i + 1]);
-        }
-        try {
-            out.write((Json.MAPPER.writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static final class Lines implements History {
-        private final OutputStream out;
-        private final String node;
-        private final boolean mayLoseLines;
-
-        /** Converting between the clocks jitters, which must not swap two decisions of one instant. */
-        private final AtomicLong lastDecisionMicros = new AtomicLong();
-
-        Lines(OutputStream out, String node, boolean mayLoseLines) {
-            this.out = out;
-            this.node = node;
-            this.mayLoseLines = mayLoseLines;
-        }
-
+    /** @param lastDecisionMicros converting between the clocks jitters, which must not swap two decisions of one instant */
+    private record Lines(OutputStream out, String node, boolean mayLoseLines, AtomicLong lastDecisionMicros)
+            implements History {
         @Override
         public void record(String event, Object... fields) {
             write(wallMicrosAgo(0), event, fields);
@@ -121,11 +95,18 @@ public final class HistoryFiles {
         }
 
         private void write(long atMicros, String event, Object[] fields) {
+            Map<Object, Object> line = new LinkedHashMap<>();
+            line.put("at_us", atMicros);
+            line.put("node", node);
+            line.put("event", event);
+            for (int i = 0; i < fields.length; i += 2) {
+                line.put(fields[i], fields[i + 1]);
+            }
             try {
-                append(out, atMicros, node, event, fields);
-            } catch (UncheckedIOException e) {
+                out.write((Json.MAPPER.writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
+            } catch (IOException e) {
                 if (!mayLoseLines) {
-                    throw e;
+                    throw new UncheckedIOException(e);
                 }
                 LOG.debug("A line of history is lost: {}", e.getMessage());
             }

@@ -34,8 +34,7 @@ public final class HadoopRacks {
             }
             return script.isPresent() ? Optional.of(run(script.get(), address)) : Optional.empty();
         } catch (IOException e) {
-            throw new BadInputException(
-                    BadInputException.ofFile("cannot find this host's rack", e).getMessage() + INSTEAD, e);
+            throw new BadInputException(BadInputException.describe("cannot find this host's rack", e) + INSTEAD, e);
         }
     }
 

@@ -22,7 +22,7 @@ import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import org.snakeyaml.engine.v2.nodes.SequenceNode;
 
 /** Turns one file's YAML nodes into settings records, and blames a line for whatever is wrong. */
-final class Binder {
+record Binder(Path file) {
     private static final ClassValue<List<Key>> KEYS = new ClassValue<>() {
         @Override
         protected List<Key> computeValue(Class<?> section) {
@@ -31,12 +31,6 @@ final class Binder {
     };
     private static final Map<String, Node> DEFAULTS = new ConcurrentHashMap<>();
     private static final Set<String> NULLS = Set.of("null", "Null", "NULL", "~");
-
-    private final Path file;
-
-    Binder(Path file) {
-        this.file = file;
-    }
 
     BadInputException error(Node node, String cause) {
         return new BadInputException(file + ":" + YamlLimits.lineOf(node.getStartMark()) + ": " + cause);

@@ -50,7 +50,7 @@ public final class FileWatch implements AutoCloseable {
                 refusal = "";
             }
         } catch (IOException e) {
-            refuse(BadInputException.ofFile(file.toString(), e).getMessage());
+            refuse(BadInputException.describe(file.toString(), e));
         } catch (RuntimeException e) {
             refuse(e instanceof BadInputException ? e.getMessage() : file + ": " + e);
         }

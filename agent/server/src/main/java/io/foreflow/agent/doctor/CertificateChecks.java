@@ -1,6 +1,5 @@
 package io.foreflow.agent.doctor;
 
-import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
@@ -36,11 +35,10 @@ final class CertificateChecks {
                 greetAll(Network.of(Optional.of(files)), controllers, now, findings);
             }
             if (Files.getPosixFilePermissions(files.key()).contains(PosixFilePermission.OTHERS_READ)) {
-                findings.add(Level.WARN, "anyone can read " + files.key(), "chmod 600 " + files.key());
+                findings.warn("anyone can read " + files.key(), "chmod 600 " + files.key());
             }
         } catch (IOException | BadInputException e) {
-            findings.add(
-                    Level.FAIL,
+            findings.fail(
                     "cannot use the files under 'tls': " + e.getMessage(),
                     "copy them from the directory that 'foreflow certs' wrote");
         }
@@ -51,16 +49,15 @@ final class CertificateChecks {
         Optional<String> fault = certificates.findFault(now);
         Certificates.Expiry expiry = certificates.expiry();
         if (!subject.equals("CN=" + node)) {
-            findings.add(
-                    Level.FAIL,
+            findings.fail(
                     certificates.files().certificate() + " is for " + subject,
                     "use " + node + ".pem and " + node + ".key");
             return false;
         } else if (fault.isPresent()) {
-            findings.add(Level.FAIL, fault.get(), howToRenew(node));
+            findings.fail(fault.get(), howToRenew(node));
             return false;
         } else if (Certificates.isNear(expiry.time(), now)) {
-            findings.add(Level.WARN, expiry.file() + " is valid until " + expiry.time(), howToRenew(node));
+            findings.warn(expiry.file() + " is valid until " + expiry.time(), howToRenew(node));
         } else {
             findings.ok(node + "'s certificate is valid until " + expiry.time());
         }
@@ -99,15 +96,13 @@ final class CertificateChecks {
         boolean greeted =
                 tls != null && tls.handshakeFuture().awaitUninterruptibly().isSuccess();
         if (tls != null && tls.handshakeFuture().cause() instanceof SslHandshakeTimeoutException) {
-            findings.add(
-                    Level.WARN,
+            findings.warn(
                     controller + " at " + address + " takes connections, but does not answer a handshake",
                     "see whether it is paused or overloaded, and restart it if it stays so");
             return;
         }
         if (channel.closeFuture().awaitUninterruptibly(REFUSAL_MILLIS) || !greeted) {
-            findings.add(
-                    Level.FAIL,
+            findings.fail(
                     controller + " at " + address + " and this host do not accept each other (" + failure.get() + ")",
                     "give both the same authority.pem, and certificates that it has signed and not shut out");
             return;
@@ -115,7 +110,7 @@ final class CertificateChecks {
         X509Certificate theirs = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
         Instant expiry = theirs.getNotAfter().toInstant();
         if (Certificates.isNear(expiry, now)) {
-            findings.add(Level.WARN, controller + "'s certificate is valid until " + expiry, howToRenew(controller));
+            findings.warn(controller + "'s certificate is valid until " + expiry, howToRenew(controller));
         } else {
             findings.ok(controller + " accepts this host's certificate");
         }

@@ -1,6 +1,5 @@
 package io.foreflow.agent.doctor;
 
-import io.foreflow.agent.doctor.Findings.Level;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -18,15 +17,14 @@ record ConfValues(Function<String, Optional<String>> lookup, Findings findings) 
         try {
             return get(key).map(parser);
         } catch (IllegalArgumentException e) {
-            findings.add(
-                    Level.WARN, "cannot read the value of " + key + ", so its default is assumed", "write it plainly");
+            findings.warn("cannot read the value of " + key + ", so its default is assumed", "write it plainly");
             return Optional.empty();
         }
     }
 
     void checkTimeout(String key, long millis, long minMillis, String safe) {
         if (millis < minMillis) {
-            findings.add(Level.WARN, key + " is close to the longest that a request may be held", "set it to " + safe);
+            findings.warn(key + " is close to the longest that a request may be held", "set it to " + safe);
         } else {
             findings.ok(key + " outlasts the usual holds");
         }

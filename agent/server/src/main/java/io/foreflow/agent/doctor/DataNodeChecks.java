@@ -21,9 +21,9 @@ final class DataNodeChecks {
         if (isConnected) {
             findings.ok("a DataNode is connected through its hook");
         } else if (isSet && status.has("hook")) {
-            findings.add(Level.WARN, "no DataNode is connected through its hook", "restart the DataNode");
+            findings.warn("no DataNode is connected through its hook", "restart the DataNode");
         } else if (!isSet && !directories.isEmpty()) {
-            findings.add(Level.NOTE, "the DataNode has no hook, so tables are not scheduled", "see docs/tables.md");
+            findings.note("the DataNode has no hook, so tables are not scheduled", "see docs/tables.md");
         }
         if (isSet || isConnected) {
             directories.forEach(directory -> FileChecks.checkReadable(

@@ -64,14 +64,13 @@ public final class DoctorCommand implements Callable<Integer> {
                         log -> ServiceLogChecks.run(log, framework, status, findings),
                         () -> new HookChecks(config.hook().toFile(), status, findings).run(conf));
         if (conf.isEmpty()) {
-            findings.add(Level.WARN, "the framework's settings were not checked", "set 'framework_conf'");
+            findings.warn("the framework's settings were not checked", "set 'framework_conf'");
         }
         conf.filter(found -> found.framework() != Framework.HADOOP)
                 .ifPresent(found -> new SparkChecks(found, findings).run());
         conf.filter(found -> found.framework() != Framework.SPARK)
                 .ifPresent(found -> new HadoopChecks(found, findings).run());
-        config.gateway()
-                .ifPresent(left -> findings.add(Level.FAIL, AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
+        config.gateway().ifPresent(left -> findings.fail(AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         return findings;
     }
 }

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Checks that the framework's directories can be read and watched, as the user who runs it. */
-final class FileChecks {
+record FileChecks(Findings findings, Kernel kernel) {
     /** Each of a Spark executor's directories has 64 subdirectories to watch. This allows for 64 executors. */
     static final long WATCHES_PER_DISK = 64 * 65;
 
@@ -35,14 +35,6 @@ final class FileChecks {
         String typeAt(Path path) throws IOException;
     }
 
-    private final Findings findings;
-    private final Kernel kernel;
-
-    FileChecks(Findings findings, Kernel kernel) {
-        this.findings = findings;
-        this.kernel = kernel;
-    }
-
     void run(FrameworkSettings framework, AgentConfig config) {
         Map<Object, Path> byDevice = new HashMap<>();
         for (Path disk : framework.disks()) {
@@ -53,15 +45,14 @@ final class FileChecks {
         }
         framework.logs().forEach(logs -> checkReadable(logs, "log directory", Level.WARN, ACCESS, findings));
         if (framework.logs().isEmpty()) {
-            findings.add(Level.WARN, "no task logs are watched, so reducers are seen late", "set 'framework.logs'");
+            findings.warn("no task logs are watched, so reducers are seen late", "set 'framework.logs'");
         }
         checkLimit("max_user_watches", framework.disks().size() * WATCHES_PER_DISK);
         checkLimit("max_queued_events", QUEUED_EVENTS_MIN);
-        config.state()
-                .ifPresentOrElse(
-                        this::checkState,
-                        () -> findings.add(
-                                Level.WARN, "a mode that an operator sets will not outlast a restart", "set 'state'"));
+        config.state().ifPresent(this::checkState);
+        if (config.state().isEmpty()) {
+            findings.warn("a mode that an operator sets will not outlast a restart", "set 'state'");
+        }
         config.history().ifPresent(directory -> checkWritable(directory, Level.WARN));
     }
 
@@ -71,7 +62,7 @@ final class FileChecks {
                 new StateDirectory(directory).loadMode();
             }
         } catch (BadInputException e) {
-            findings.add(Level.FAIL, String.valueOf(e.getMessage()), "delete the file, or set a mode");
+            findings.fail(String.valueOf(e.getMessage()), "delete the file, or set a mode");
         }
     }
 
@@ -90,8 +81,7 @@ final class FileChecks {
         } catch (IOException e) {
             findings.add(
                     level,
-                    String.valueOf(BadInputException.ofFile("cannot write to " + directory, e)
-                            .getMessage()),
+                    BadInputException.describe("cannot write to " + directory, e),
                     "create it for the agent's user, on a disk with room");
             return false;
         }
@@ -113,14 +103,13 @@ final class FileChecks {
                         }
                     })
                     .ifPresentOrElse(
-                            closed -> findings.add(Level.WARN, "cannot read " + closed, access),
+                            closed -> findings.warn("cannot read " + closed, access),
                             () -> findings.ok("the " + what + " " + directory + " can be read"));
             return true;
         } catch (IOException e) {
             findings.add(
                     level,
-                    String.valueOf(BadInputException.ofFile("cannot read the " + what + " " + directory, e)
-                            .getMessage()),
+                    BadInputException.describe("cannot read the " + what + " " + directory, e),
                     "correct the path, mend the disk, or " + access);
             return false;
         }
@@ -141,13 +130,12 @@ final class FileChecks {
         try {
             Path twin = byDevice.putIfAbsent(DiskAccess.inTime(() -> Files.getAttribute(disk, "unix:dev")), disk);
             if (twin != null) {
-                findings.add(
-                        Level.WARN,
+                findings.warn(
                         twin + " and " + disk + " are on one device, but are gated as two disks",
                         "give the framework one local directory on each device");
             }
         } catch (IOException e) {
-            findings.add(Level.WARN, "cannot tell which device holds " + disk, "make sure that it has one to itself");
+            findings.warn("cannot tell which device holds " + disk, "make sure that it has one to itself");
         }
     }
 
@@ -157,7 +145,7 @@ final class FileChecks {
         try {
             type = DiskAccess.inTime(() -> kernel.fileSystems().typeAt(disk));
         } catch (IOException e) {
-            findings.add(Level.WARN, "cannot tell which file system holds " + disk, "make sure that it is ext4 or XFS");
+            findings.warn("cannot tell which file system holds " + disk, "make sure that it is ext4 or XFS");
             return;
         }
         String drawback =
@@ -172,10 +160,8 @@ final class FileChecks {
         if (drawback.isEmpty()) {
             findings.ok(disk + " is on " + type);
         } else {
-            findings.add(
-                    Level.WARN,
-                    disk + " is on " + type + ", which " + drawback,
-                    "give the framework local disks with ext4 or XFS");
+            findings.warn(
+                    disk + " is on " + type + ", which " + drawback, "give the framework local disks with ext4 or XFS");
         }
     }
 
@@ -189,13 +175,10 @@ final class FileChecks {
             if (limit >= least) {
                 findings.ok(key + " is " + limit);
             } else {
-                findings.add(
-                        Level.WARN,
-                        key + " is " + limit + ", so outputs may be seen late",
-                        "sysctl " + key + "=" + least);
+                findings.warn(key + " is " + limit + ", so outputs may be seen late", "sysctl " + key + "=" + least);
             }
         } catch (IOException e) {
-            findings.add(Level.WARN, "cannot read " + key, "run the agent on Linux, where files are seen at once");
+            findings.warn("cannot read " + key, "run the agent on Linux, where files are seen at once");
         }
     }
 

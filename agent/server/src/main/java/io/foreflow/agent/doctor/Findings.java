@@ -23,8 +23,20 @@ final class Findings {
         all.add(new Finding(Level.OK, fact));
     }
 
+    void note(String fact, String next) {
+        all.add(new Finding(Level.NOTE, fact + ". Next: " + next));
+    }
+
+    void warn(String problem, String fix) {
+        add(Level.WARN, problem, fix);
+    }
+
+    void fail(String problem, String fix) {
+        add(Level.FAIL, problem, fix);
+    }
+
     void add(Level level, String problem, String fix) {
-        all.add(new Finding(level, problem + (level == Level.NOTE ? ". Next: " : ". Fix: ") + fix));
+        all.add(new Finding(level, problem + ". Fix: " + fix));
     }
 
     List<Finding> all() {

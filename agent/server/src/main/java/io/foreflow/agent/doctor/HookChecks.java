@@ -3,6 +3,7 @@ package io.foreflow.agent.doctor;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.hook.protocol.Door;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
@@ -12,32 +13,23 @@ import java.util.jar.JarFile;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** Checks that the shuffle server loads the hook: by its settings, and by the hooks that are connected now. */
-final class HookChecks {
+/**
+ * Checks that the shuffle server loads the hook: by its settings, and by the hooks that are connected now.
+ *
+ * @param status what the running agent says, or a missing node
+ */
+record HookChecks(File directory, JsonNode status, Findings findings) {
     private static final Pattern OPTION = Pattern.compile("-javaagent:(\\S*foreflow-hook[^\\s/=]*\\.jar)(?:=(\\S*))?");
 
     /** A script may ask the command for the option each time that it runs. */
     private static final Pattern COMMAND = Pattern.compile("foreflow['\"]? hook\\b");
-
-    private static final String DEFAULT_DIRECTORY = "/run/foreflow";
-
-    private final File directory;
-    private final JsonNode status;
-    private final Findings findings;
-
-    /** @param status what the running agent says, or a missing node */
-    HookChecks(File directory, JsonNode status, Findings findings) {
-        this.directory = directory;
-        this.status = status;
-        this.findings = findings;
-    }
 
     void run(Optional<FrameworkConf> conf) {
         conf.ifPresent(this::checkSettings);
         if (status.has("hook")) {
             checkConnected(conf.map(FrameworkConf::hasShuffleService));
         } else if (status.has("mode")) {
-            findings.add(Level.FAIL, "the running agent takes no hooks", "restart it from this release");
+            findings.fail("the running agent takes no hooks", "restart it from this release");
         }
         conf.ifPresent(found -> DataNodeChecks.run(found, status, findings));
     }
@@ -60,12 +52,9 @@ final class HookChecks {
         if (loadsHook(needed)) {
             findings.ok("the framework's settings load the hook");
         } else if (status.path("hooks").asInt() > 0) {
-            findings.add(
-                    Level.WARN,
-                    "no setting was found that loads the hook, so a restart of the server may lose it",
-                    fix);
+            findings.warn("no setting was found that loads the hook, so a restart of the server may lose it", fix);
         } else {
-            findings.add(Level.FAIL, "no setting was found that loads the hook, so the agent sees no fetch", fix);
+            findings.fail("no setting was found that loads the hook, so the agent sees no fetch", fix);
         }
     }
 
@@ -73,15 +62,13 @@ final class HookChecks {
     private void checkOption(MatchResult option) {
         String jar = option.group(1);
         String given = Objects.requireNonNullElse(option.group(2), "");
-        File meeting = new File(given.isEmpty() ? DEFAULT_DIRECTORY : given);
+        File meeting = new File(given.isEmpty() ? Door.DEFAULT_DIRECTORY : given);
         if (jar.startsWith("/") && !jar.contains("$") && !isJavaAgent(jar)) {
-            findings.add(
-                    Level.FAIL,
+            findings.fail(
                     jar + " cannot be read as the hook's jar, so a JVM that is given it will not start",
                     "name the jar that 'foreflow hook' prints, and let every user read it");
         } else if (!given.contains("$") && !isAgents(meeting)) {
-            findings.add(
-                    Level.FAIL,
+            findings.fail(
                     "the hook looks for the agent in " + meeting + ", but the agent's 'hook' is " + directory,
                     "use what 'foreflow hook --dir " + directory + "' prints");
         }
@@ -93,7 +80,7 @@ final class HookChecks {
         List<JsonNode> servers = status.at("/hook/servers").valueStream().toList();
         boolean needsOne = hasService.orElse(false);
         if (!isAgents(new File(inForce))) {
-            findings.add(Level.FAIL, "the running agent does not meet hooks in " + directory, "restart it");
+            findings.fail("the running agent does not meet hooks in " + directory, "restart it");
         } else if (status.path("hooks").asInt() > 0) {
             findings.ok(status.path("hooks").asInt() + " server(s) are connected through their hooks");
         } else if (hasService.orElse(true)) {
@@ -105,8 +92,7 @@ final class HookChecks {
         if (needsOne
                 && !servers.isEmpty()
                 && servers.stream().noneMatch(server -> server.path("trusted").asBoolean())) {
-            findings.add(
-                    Level.WARN,
+            findings.warn(
                     "the connected hooks are believed only about their own users' files",
                     "run the shuffle service as the owner of the local directories, or as the agent's user");
         }
@@ -116,7 +102,7 @@ final class HookChecks {
                         + aside.path("framework").asText() + " alone: "
                         + aside.path("why").asText())
                 .distinct()
-                .forEach(aside -> findings.add(Level.WARN, aside, "read that server's log"));
+                .forEach(aside -> findings.warn(aside, "read that server's log"));
     }
 
     private boolean isAgents(File other) {

@@ -1,6 +1,5 @@
 package io.foreflow.agent.doctor;
 
-import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Topology;
 import java.io.IOException;
@@ -44,8 +43,7 @@ record MarkChecks(Topology topology, int host, Findings findings) {
             try (ExpiringProbes probes = new ExpiringProbes(ownAddress())) {
                 run(probes);
             } catch (IOException e) {
-                findings.add(
-                        Level.WARN,
+                findings.warn(
                         "marks were not checked: " + e.getMessage(),
                         "let this host send UDP from " + ownAddress() + " to other racks");
             }
@@ -120,19 +118,16 @@ record MarkChecks(Topology topology, int host, Findings findings) {
 
     private void judge(int flows, List<Set<String>> answers) {
         if (flows == 0) {
-            findings.add(
-                    Level.WARN,
+            findings.warn(
                     "marks were not checked: no router two hops away answers an expired probe",
                     "let the spines send ICMP 'time exceeded'");
         } else if (answers.stream().anyMatch(hops -> hops.size() != 1)
                 || Set.copyOf(answers).size() != answers.size()) {
-            findings.add(
-                    Level.WARN,
+            findings.warn(
                     "marks do not choose the spine, or a spine's link is down: in order, they reach " + answers,
                     "set leaf" + topology.rackOf(host) + " up as 'foreflow rules' prints, and have it trust DSCP");
         } else if (flows < flowsNeeded()) {
-            findings.add(
-                    Level.WARN,
+            findings.warn(
                     "one of the marks is unproven, since every unmarked probe took the same spine: in order, they reach "
                             + answers,
                     "have leaf" + topology.rackOf(host) + " hash ports over all spines");

@@ -1,6 +1,5 @@
 package io.foreflow.agent.doctor;
 
-import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
@@ -16,16 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Checks the addresses that the agent's settings name, and touches no others. */
-final class PortChecks {
+record PortChecks(AgentConfig config, Findings findings) {
     private static final int CONNECT_MILLIS = 500;
-
-    private final AgentConfig config;
-    private final Findings findings;
-
-    PortChecks(AgentConfig config, Findings findings) {
-        this.config = config;
-        this.findings = findings;
-    }
 
     void run(Topology topology) {
         checkTopology(topology);
@@ -40,8 +31,7 @@ final class PortChecks {
 
     private void checkTopology(Topology topology) {
         if (config.host() >= topology.hosts().size()) {
-            findings.add(
-                    Level.FAIL,
+            findings.fail(
                     "host " + config.host() + " is not in the topology",
                     "set 'host' to this machine's number in "
                             + config.topology().orElseThrow());
@@ -49,15 +39,13 @@ final class PortChecks {
         }
         Topology.Host own = topology.hosts().get(config.host());
         if (!Network.isOwn(new Address(own.address(), 0).resolve().getAddress())) {
-            findings.add(
-                    Level.WARN,
+            findings.warn(
                     "this machine does not have " + own.name() + "'s address, " + own.address(),
                     "correct 'host' or the topology, unless addresses are translated here");
         }
         config.topology().ifPresent(file -> checkWelcome(topology, own));
-        topology.findSharedAddresses().forEach(shared -> findings.add(Level.WARN, shared, "give each its own"));
-        topology.findStrayLoopbacks()
-                .forEach(stray -> findings.add(Level.FAIL, stray, "put its real address in the topology"));
+        topology.findSharedAddresses().forEach(shared -> findings.warn(shared, "give each its own"));
+        topology.findStrayLoopbacks().forEach(stray -> findings.fail(stray, "put its real address in the topology"));
     }
 
     private void checkWelcome(Topology topology, Topology.Host own) {
@@ -71,8 +59,7 @@ final class PortChecks {
                         ControllerAccess.of(network, config.controllers(), topology)
                                 .from(own, List.of()),
                         new NodeId(NodeId.Role.AGENT, config.host()))
-                .forEach(objection -> findings.add(
-                        Level.FAIL,
+                .forEach(objection -> findings.fail(
                         "a controller objects: " + objection,
                         "make this host's release, topology file and 'controllers' agree with the controllers'"));
     }
@@ -82,8 +69,7 @@ final class PortChecks {
             socket.bind(status.resolve());
             findings.ok(status + " is free");
         } catch (IOException e) {
-            findings.add(
-                    Level.FAIL,
+            findings.fail(
                     "cannot listen on " + status + ": " + e.getMessage(),
                     "give 'status' a free port at an address of this machine");
         }
@@ -94,8 +80,7 @@ final class PortChecks {
         config.status().ifPresent(secured::add);
         for (Address address : secured) {
             if (!address.isLoopback()) {
-                findings.add(
-                        Level.FAIL,
+                findings.fail(
                         address + " is beyond loopback, and there is no TLS",
                         "run 'foreflow certs' and add the 'tls' section");
             }
@@ -107,7 +92,7 @@ final class PortChecks {
             socket.connect(address.resolve(), CONNECT_MILLIS);
             findings.ok("the controller at " + address + " answers");
         } catch (IOException e) {
-            findings.add(Level.WARN, "no controller answers at " + address, "start it, or open its port to this host");
+            findings.warn("no controller answers at " + address, "start it, or open its port to this host");
         }
     }
 }

@@ -18,19 +18,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Asks the agent that runs on this host how it really is. */
-final class RunningAgent {
+record RunningAgent(AgentConfig config, Findings findings) {
     /** Longer than an election. */
     private static final int LEASE_TRIES = 8;
 
     private static final long LEASE_POLL_MILLIS = 500;
-
-    private final AgentConfig config;
-    private final Findings findings;
-
-    RunningAgent(AgentConfig config, Findings findings) {
-        this.config = config;
-        this.findings = findings;
-    }
 
     /** Returns whether an agent answers. */
     boolean check() {
@@ -42,19 +34,16 @@ final class RunningAgent {
         if (status.path("host").asInt() == config.host()) {
             findings.ok("the agent is running, in mode " + mode);
         } else {
-            findings.add(
-                    Level.FAIL,
-                    "another agent, host " + status.path("host") + ", has the status port",
-                    "run one agent on a host");
+            findings.fail(
+                    "another agent, host " + status.path("host") + ", has the status port", "run one agent on a host");
         }
         JsonNode problems = ask("/api/problems");
         if (!problems.isArray() && !problems.isNull()) {
-            findings.add(Level.FAIL, "the agent has not said whether it has problems", "run 'foreflow doctor' again");
+            findings.fail("the agent has not said whether it has problems", "run 'foreflow doctor' again");
         }
         HostHealth.of(status, problems)
                 .problems()
-                .forEach(problem ->
-                        findings.add(Level.FAIL, problem, "mend that and, if it remains, restart the agent"));
+                .forEach(problem -> findings.fail(problem, "mend that and, if it remains, restart the agent"));
         compare("disks", AgentConfig.describeDisks(config.findFramework()), Level.WARN);
         compare("controllers", config.describeControllers(), Level.FAIL);
         if (!config.controllers().isEmpty()) {
@@ -82,8 +71,7 @@ final class RunningAgent {
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LEASE_POLL_MILLIS));
         }
-        findings.add(
-                Level.FAIL,
+        findings.fail(
                 "no leader guides this host, so it works alone",
                 "start the controllers, or read in the leader's log why it refuses host " + config.host());
     }

@@ -71,7 +71,7 @@ public record AgentConfig(
         @Setting("Where to serve metrics, health and status.")
         Optional<Address> status,
 
-        @Setting("The proxy of 0.2.0, which is gone. See [the upgrade](operations.md#upgrading-from-020).")
+        @Setting("The proxy of 0.2.0, which is gone. See [the upgrade](upgrading.md#upgrading-from-020).")
         Optional<Ignored> gateway) {
 
     public static final String GATEWAY_IGNORED =

@@ -3,11 +3,12 @@ package io.foreflow.controller.watch;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.PlanView.LinkView;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Which uplinks are down or weak, by the switches' counters, and when they have been. */
@@ -65,8 +66,8 @@ final class LinkFaults {
         }
     }
 
-    List<Fault> now() {
-        return new ArrayList<>(current.values());
+    List<String> now(Predicate<Fault> which, Function<Fault, String> words) {
+        return current.values().stream().filter(which).map(words).sorted().toList();
     }
 
     /** The racks whose every uplink is down, unless the shuffle had already fallen silent before. */

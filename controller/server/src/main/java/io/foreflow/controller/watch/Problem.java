@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.controller.planner.PlanView;
+import io.foreflow.controller.watch.LinkFaults.Fault;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,23 +35,14 @@ public record Problem(boolean serious, String text) {
         List<Problem> found = new ArrayList<>();
         List<AgentView> connected = agents.stream().filter(AgentView::connected).toList();
         add(found, true, "Agents not connected", names(agents, agent -> !agent.connected()));
-        connected.stream()
-                .map(AgentView::problem)
-                .filter(problem -> !problem.isEmpty())
-                .distinct()
-                .forEach(problem ->
-                        add(found, true, "Unhealthy, because " + problem, names(connected, agent -> agent.problem()
-                                .equals(problem))));
+        for (String problem :
+                connected.stream().map(AgentView::problem).distinct().toList()) {
+            List<String> names = names(
+                    connected, agent -> !problem.isEmpty() && agent.problem().equals(problem));
+            add(found, true, "Unhealthy, because " + problem, names);
+        }
         add(found, true, "Switches not connected", plan.absentSwitches());
-        add(
-                found,
-                true,
-                "Uplinks down",
-                links.now().stream()
-                        .filter(LinkFaults.Fault::isDown)
-                        .map(LinkFaults.Fault::link)
-                        .sorted()
-                        .toList());
+        add(found, true, "Uplinks down", links.now(Fault::isDown, Fault::link));
         add(
                 found,
                 true,
@@ -60,11 +52,7 @@ public record Problem(boolean serious, String text) {
                 found,
                 false,
                 "Weak uplinks, as estimated from the switches' counters",
-                links.now().stream()
-                        .filter(fault -> !fault.isDown())
-                        .map(String::valueOf)
-                        .sorted()
-                        .toList());
+                links.now(fault -> !fault.isDown(), Fault::toString));
         add(found, false, "Busy disks measured at under half of the median disk's rate", slowDisks(connected));
         add(found, false, "Hosts that striping their disks would help more than Foreflow can", unevenHosts(connected));
         add(
