@@ -28,6 +28,9 @@ final class Inheritance {
 
     private static final long JOINING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** No longer than the planner's own plans may stand. In the largest clusters its first ones then lack some hosts' demand. */
+    private static final long HOLD_MAX_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** The predecessor may have committed this many reducers, and died before all agents had heard of them. */
     private static final int REDUCERS_IN_DOUBT = 1024;
 
@@ -67,18 +70,13 @@ final class Inheritance {
     /** On the planning thread, before the planner is told anything else. */
     void handTo(Planner planner, Planner.Output output) {
         if (hasPlan()) {
-            planner.inherit(plan, turnNanos(hosts) + JOINING_NANOS, electedNanos, output);
+            planner.inherit(plan, Math.min(HOLD_MAX_NANOS, turnNanos(hosts) + JOINING_NANOS), electedNanos, output);
         }
     }
 
     /** For how much longer an agent that joins now should keep its demand to itself. */
     long demandDelayNanos(int host, long nowNanos) {
         return hasPlan() ? Math.max(0, turnNanos(Math.min(host, hosts)) - (nowNanos - electedNanos)) : 0;
-    }
-
-    /** Whether the planner may still be taking in what agents have said. It has up to twice the time that their turns take. */
-    boolean mayPutOffWork(long nowNanos) {
-        return hasPlan() && nowNanos - electedNanos < 2 * (turnNanos(hosts) + JOINING_NANOS);
     }
 
     /** Whether an agent only repeats a reducer that an earlier leader's feed has carried. */

@@ -8,7 +8,6 @@ import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Rules;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Planning implements Planner.Output {
     private static final Logger LOG = LoggerFactory.getLogger(Planning.class);
 
-    private static final long BACKLOG_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
     private record Input(LongConsumer task, long atNanos) {}
 
     private final Term term;
@@ -44,10 +41,6 @@ final class Planning implements Planner.Output {
     private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
     private final EarlierTransfers earlier;
     private final ShardOutbox outbox = new ShardOutbox();
-    /** A new leader hears from all agents at once, with cold code. No guidance waits for that, so it is taken in slices. */
-    private final Queue<PeerEvent> backlog = new ArrayDeque<>();
-
-    private boolean isSettlingIn = true;
     private Supplier<Planner> planners;
 
     Planning(
@@ -73,7 +66,7 @@ final class Planning implements Planner.Output {
     // From the leader loop.
 
     void add(List<PeerEvent> events, long nowNanos) {
-        post(takenNanos -> events.forEach(event -> takeOrPutOff(event, takenNanos)), nowNanos);
+        post(takenNanos -> events.forEach(event -> take(event, takenNanos)), nowNanos);
     }
 
     void gaveUpOn(int host, long nowNanos) {
@@ -100,11 +93,10 @@ final class Planning implements Planner.Output {
                 input.task().accept(nowNanos);
                 term.punctuality.doneUntil(input.atNanos());
             }
-            takeBacklog(nowNanos);
             term.punctuality.doneUntil(nowNanos);
             term.planner.advance(nowNanos, this);
             term.punctuality.endRound(clockNanos.getAsLong());
-            if (backlog.isEmpty() && !earlier.isEmpty()) {
+            if (!earlier.isEmpty()) {
                 pulse();
                 earlier.tellPiece(term.planner, nowNanos);
             }
@@ -119,16 +111,13 @@ final class Planning implements Planner.Output {
         outbox.flush();
         term.inheritance.logIfDue(clockNanos.getAsLong());
         meters.planning.record(clockNanos.getAsLong() - nowNanos, TimeUnit.NANOSECONDS);
-        return !backlog.isEmpty() || !earlier.isEmpty();
+        return !earlier.isEmpty();
     }
 
     @Override
     public boolean mayBeginRound(long intervalNanos) {
-        if (backlog.isEmpty()) {
-            term.punctuality.beginRound(intervalNanos, clockNanos.getAsLong());
-            isSettlingIn = false;
-        }
-        return backlog.isEmpty();
+        term.punctuality.beginRound(intervalNanos, clockNanos.getAsLong());
+        return true;
     }
 
     @Override
@@ -164,23 +153,6 @@ final class Planning implements Planner.Output {
     private void pulse() {
         if (term.punctuality.pulse(clockNanos.getAsLong())) {
             progress.step();
-        }
-    }
-
-    private void takeOrPutOff(PeerEvent event, long nowNanos) {
-        if (isSettlingIn && event.session().isAgent()) {
-            backlog.add(event);
-        } else {
-            take(event, nowNanos);
-        }
-    }
-
-    private void takeBacklog(long nowNanos) {
-        while (!backlog.isEmpty()) {
-            take(backlog.remove(), nowNanos);
-            if (clockNanos.getAsLong() - nowNanos >= BACKLOG_SLICE_NANOS && term.inheritance.mayPutOffWork(nowNanos)) {
-                return;
-            }
         }
     }
 

@@ -19,8 +19,6 @@ import java.lang.reflect.Proxy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failover among 2,400 hosts, of which only the last runs. */
 class InheritanceTest {
@@ -32,7 +30,7 @@ class InheritanceTest {
 
     @BeforeEach
     void planOneShuffle() {
-        agent = rig.start(HOST, Rig.summaryOf(useSpines(2), HOST));
+        agent = rig.start(HOST, Rig.summaryOf(useFabric(60, 2), HOST));
         rig.pass(200);
         agent.receiver.observed(demandOf(7));
         rig.pass(300);
@@ -55,26 +53,35 @@ class InheritanceTest {
         assertThat(agent.plan.getKeyList()).containsExactly(7L, 8L);
     }
 
-    @ParameterizedTest
-    @CsvSource({"100, 0", "1000, 1"})
-    void aNewPlannerHasTimeForWhatAgentsRepeatButNotWithoutLimit(int observations, int lapses) {
+    @Test
+    void theLastPlanStandsNoLongerThanAnyOtherHoweverManyAgentsAwaitTheirTurns() {
+        useFabric(250, 2);
         failOver();
-        int lapsesBefore = agent.lapses;
-        rig.planning = false;
-        IntStream.range(0, observations).forEach(first -> agent.receiver.observed(Fixtures.reducers(first, 1)));
-        rig.pass(2);
-        observationMillis = 5;
+        agent.receiver.observed(demandOf(8));
 
-        for (int slice = 0; slice < observations; slice++) {
+        rig.pass(1850);
+
+        assertThat(agent.plan.getKeyList()).containsExactly(8L);
+    }
+
+    @Test
+    void aNewLeaderWhosePlannerFallsBehindLosesItsAgentsWithin200Ms() {
+        failOver();
+        rig.planning = false;
+        IntStream.range(0, 39).forEach(first -> agent.receiver.observed(Fixtures.reducers(first, 1)));
+        rig.pass(2);
+
+        observationMillis = 5;
+        for (long toldNanos = rig.nowNanos; rig.nowNanos - toldNanos < 195_000_000; ) {
             rig.controller.runPlanner();
         }
 
-        assertThat(agent.lapses - lapsesBefore).isEqualTo(lapses);
+        assertThat(agent.isPlacing()).isFalse();
     }
 
     @Test
     void aPlanForAnotherFabricIsNotIssued() {
-        useSpines(4);
+        useFabric(60, 4);
         failOver();
 
         assertThat(agent.plan.getSpines()).isEqualTo(4);
@@ -107,8 +114,8 @@ class InheritanceTest {
         assertThat(restored.lastPlan()).isEqualTo(agent.plan);
     }
 
-    private Topology useSpines(int spines) {
-        Topology large = Topology.uniform(60, 40, spines, Fixtures.TOPOLOGY.nic(), Fixtures.TOPOLOGY.uplink(), 4000);
+    private Topology useFabric(int racks, int spines) {
+        Topology large = Topology.uniform(racks, 40, spines, Fixtures.TOPOLOGY.nic(), Fixtures.TOPOLOGY.uplink(), 4000);
         rig.controller.changeTopology(large, () -> slowed(new ClusterPlanner(PlannerSettings.DEFAULT, large)));
         rig.pass(1);
         return large;
