@@ -32,16 +32,11 @@ final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements {
     /** An event loop spins while a deadline is near, and a finer grid would keep every loop spinning. */
     private static final long COMPLETION_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** Whether this host's leaf would send a packet for a rack along the path that its label names. */
-    interface Leaf {
-        boolean routes(int destinationRack, int label);
-    }
-
     private final int host;
-    private final int racks;
+
     private final Topology topology;
     private final AgentClient client;
-    private final Leaf leaf;
+    private final LoadSwitch leaf;
     private final LiveTransfers transfers;
     private final Outages outages = new Outages();
     private final Deque<StormShare> live = new ArrayDeque<>();
@@ -54,9 +49,9 @@ final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements {
 
     private boolean leased;
 
-    LoadAgent(int host, Topology topology, AgentClient client, Leaf leaf) {
+    LoadAgent(int host, Topology topology, AgentClient client, LoadSwitch leaf) {
         this.host = host;
-        this.racks = topology.countRacks();
+
         this.topology = topology;
         this.client = client;
         this.leaf = leaf;
@@ -189,23 +184,9 @@ final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements {
     }
 
     private void notePlacement(long nowNanos) {
-        if (outages.isOngoing() && leased && plan != null && transfers.haveAllBeenPlaced() && isRouted(plan)) {
+        if (outages.isOngoing() && leased && plan != null && transfers.haveAllBeenPlaced() && leaf.routesAllOf(plan)) {
             outages.recovered(nowNanos);
         }
-    }
-
-    /** Whether the leaf has a rule for every path that the plan can give. The tally checks each transfer's own. */
-    private boolean isRouted(StandingPlan paths) {
-        int spines = paths.getSpines();
-        int up = topology.rackOf(host) * spines;
-        for (int port = 0; port < racks * spines; port++) {
-            boolean used = paths.getUpWeightCount() == 0
-                    || paths.getUpWeight(up + port % spines) * paths.getDownWeight(port) > 0;
-            if (used && !leaf.routes(port / spines, port % spines + 1)) {
-                return false;
-            }
-        }
-        return spines > 0;
     }
 
     /** Maps that finish at the same instant are announced in one step, each by a call of its own. */

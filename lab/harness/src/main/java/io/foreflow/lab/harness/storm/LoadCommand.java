@@ -31,6 +31,8 @@ import picocli.CommandLine.Option;
 @Command(name = "load", description = "Play some racks' agents and switches, for 'bench storm'.")
 public final class LoadCommand implements Callable<Integer> {
     private static final int WARM_UP_STORMS = 12;
+    private static final int WARM_UP_STORMS_PER_TERM = 4;
+    private static final long WARM_UP_REDIAL_MILLIS = 1000;
     private static final int WARM_UP_FETCHES_PER_HOST = 160;
     private static final NightSpec WARM_UP_NIGHT = new NightSpec(-1, 200, 0);
     private static final long WARM_UP_SPREAD_NANOS = 50_000_000;
@@ -65,22 +67,22 @@ public final class LoadCommand implements Callable<Integer> {
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
-                .get("/api/joined", requests, query -> Reply.json(isTrueOfAll(LoadGroup::hasJoined)))
+                .slowGet("/api/joined", requests, query -> Reply.json(isTrueOfAll(LoadGroup::hasJoined)))
                 .action("/api/prepare", requests, query -> prepare(query, topology))
-                .get("/api/prepared", requests, query -> Reply.json(isDone(preparing)))
+                .slowGet("/api/prepared", requests, query -> Reply.json(isDone(preparing)))
                 .action("/api/begin", requests, this::begin)
-                .get("/api/settled", requests, query -> Reply.json(isTrueOfAll(LoadGroup::isSettled)))
+                .slowGet("/api/settled", requests, query -> Reply.json(isTrueOfAll(LoadGroup::isSettled)))
                 .action("/api/tally", requests, this::tally)
-                .get("/api/tallied", requests, query -> Reply.json(isDone(outcome)))
-                .get("/api/outcome", requests, query -> replyWith(outcome))
+                .slowGet("/api/tallied", requests, query -> Reply.json(isDone(outcome)))
+                .slowGet("/api/outcome", requests, query -> replyWith(outcome))
                 .action("/api/night/open", requests, this::openNight)
-                .get("/api/night/planned", requests, query -> isNight(NightPlayer::isPlanned))
+                .slowGet("/api/night/planned", requests, query -> isNight(NightPlayer::isPlanned))
                 .action("/api/night/begin", requests, query -> order(query, "start_ns", LoadGroup::beginNight))
                 .action("/api/night/end", requests, query -> order(query, "after_ns", LoadGroup::endNightAt))
-                .get("/api/night/settled", requests, query -> isNight(NightPlayer::isSettled))
+                .slowGet("/api/night/settled", requests, query -> isNight(NightPlayer::isSettled))
                 .action("/api/night/close", requests, query -> closeNight())
-                .get("/api/night/closed", requests, query -> Reply.json(isDone(nightOutcome)))
-                .get("/api/night/outcome", requests, query -> replyWith(nightOutcome))
+                .slowGet("/api/night/closed", requests, query -> Reply.json(isDone(nightOutcome)))
+                .slowGet("/api/night/outcome", requests, query -> replyWith(nightOutcome))
                 .listen(Optional.of(config.status()), own, config.adminToken());
         Thread.currentThread().join();
         return 0;
@@ -105,11 +107,16 @@ public final class LoadCommand implements Callable<Integer> {
                     Storm storm = new Storm(spec, hosts);
                     all(group -> group.prepare(storm)).join();
                     groups.forEach(group -> group.begin(System.nanoTime()));
+                    if (number % WARM_UP_STORMS_PER_TERM == 1) {
+                        controller.failOver();
+                    }
                 }
             }
             all(group -> group.outcome(0)).join();
-            Network.stop(loops);
         }
+        // A failover also has every agent dial a controller that is gone.
+        Thread.sleep(WARM_UP_REDIAL_MILLIS);
+        Network.stop(loops);
     }
 
     private static int threadsOf(LoadConfig config) {
@@ -176,7 +183,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     private Reply openNight(Map<String, String> query) {
         NightSpec spec = NightSpec.parse(query);
-        all(group -> group.openNight(spec)).join();
+        preparing = all(group -> group.openNight(spec));
         return Reply.json(true);
     }
 
@@ -187,7 +194,7 @@ public final class LoadCommand implements Callable<Integer> {
     private Reply order(
             Map<String, String> query, String parameter, BiFunction<LoadGroup, Long, CompletableFuture<Void>> order) {
         long nanos = StormQuery.number(query, parameter);
-        all(group -> order.apply(group, nanos)).join();
+        all(group -> order.apply(group, nanos));
         return Reply.json(true);
     }
 

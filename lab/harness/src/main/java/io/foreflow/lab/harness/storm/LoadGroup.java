@@ -69,7 +69,6 @@ final class LoadGroup {
         List<Address> relays = relayed ? List.of(relay.address()) : List.of();
         LoadSwitch leaf = addSwitch(new NodeId(Role.LEAF, rack), topology.spines());
         tableByRack.put(rack, leaf.table);
-        LoadAgent.Leaf paths = (to, label) -> to == rack || leaf.table.lookUp(to, label) != RuleTable.MISS;
         for (int host = 0; host < topology.hosts().size(); host++) {
             if (topology.rackOf(host) == rack) {
                 Network network = networks.apply(new NodeId(Role.AGENT, host));
@@ -82,7 +81,7 @@ final class LoadGroup {
                                 key -> ciphers.computeIfAbsent(key, SharedCipher::new))
                         .from(topology.hosts().get(host), relays);
                 AgentClient client = new AgentClient(loop, access, host, History.NONE, noMeters);
-                LoadAgent agent = new LoadAgent(host, topology, client, paths);
+                LoadAgent agent = new LoadAgent(host, topology, client, leaf);
                 loop.execute(() -> leaf.agents.add(agent));
                 agents.add(agent);
                 agent.start();
@@ -184,7 +183,8 @@ final class LoadGroup {
 
     private LoadSwitch addSwitch(NodeId node, int ports) {
         LoadSwitch added = new LoadSwitch(
-                new RuleTable(topology.ruleCapacity(), topology.spines()),
+                topology,
+                node.index(),
                 install -> new SwitchClient(loop, accessOf(node), node, History.NONE, noMeters, install));
         added.reportCounters(loop, ports);
         switches.add(added);

@@ -60,6 +60,7 @@ final class StormRunner {
     /** Returns after the lead-in. Reducers go on starting until {@link #endNight}. */
     void beginNight(NightSpec night) {
         long noticeNanos = tellTimed("/api/night/open?" + night.toQuery());
+        require("the night was not opened", () -> nodes.isTrueOfAllLoads("/api/prepared"));
         // If plans never come, the reducers will show it.
         await(NIGHT_PATIENCE, () -> nodes.isTrueOfAllLoads("/api/night/planned"));
         long startNanos = System.nanoTime() + noticeNanos;
