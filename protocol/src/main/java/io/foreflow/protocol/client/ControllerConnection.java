@@ -1,5 +1,6 @@
 package io.foreflow.protocol.client;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.MessageReader;
@@ -11,6 +12,7 @@ import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.Greeting;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.receiver.Receiver;
+import io.foreflow.protocol.relay.Knock;
 import io.foreflow.protocol.relay.RelayLink;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Standing;
@@ -24,6 +26,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -44,6 +47,9 @@ final class ControllerConnection {
 
     /** Each try costs the controller a handshake, and during an upgrade every node is trying. */
     private static final long OTHER_VERSION_MILLIS = 20_000;
+
+    /** In a row, so that neither a storm nor a pause makes agents change their ways. */
+    private static final int SLOW_PROBES_MAX = 5;
 
     private static final Handshakes HANDSHAKES =
             new Handshakes(Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
@@ -92,13 +98,13 @@ final class ControllerConnection {
             if (message.hasHello()) {
                 current.roundTrips.probed(System.nanoTime());
             }
-            current.writer().add(message);
+            current.unsent.add(message);
         }
     }
 
     void flush() {
-        if (current != null) {
-            current.writer().flush();
+        if (current != null && !current.unsent.isEmpty()) {
+            current.flush();
         }
     }
 
@@ -229,7 +235,7 @@ final class ControllerConnection {
             dialLater(OTHER_VERSION_MILLIS);
             return;
         }
-        if (attempt.trusted && !attempt.isSlowRelay()) {
+        if (attempt.trusted && !attempt.isSlowRelay) {
             if (attempt.link != null) {
                 routes.lost();
                 returnMillis = attempt.hasLasted() ? 0 : returnMillis;
@@ -263,11 +269,14 @@ final class ControllerConnection {
     private final class Attempt extends SimpleChannelInboundHandler<FromController> {
         private final long beganNanos = System.nanoTime();
         private final RoundTrips roundTrips = new RoundTrips();
+        private final List<ToController> unsent = new ArrayList<>();
         private @Nullable MessageWriter writer;
         private @Nullable RelayLink link;
 
         private Runnable abandon = () -> {};
         private boolean trusted;
+        private boolean knockWasQuick;
+        private boolean isSlowRelay;
         private boolean timedOut;
         private boolean metOtherVersion;
 
@@ -289,8 +298,16 @@ final class ControllerConnection {
             return Objects.requireNonNull(writer);
         }
 
-        boolean isSlowRelay() {
-            return link != null && roundTrips.areTooSlow();
+        /** Most flushes hold only a nonce, and a record of TLS would cost the leader several times as much as its seal. */
+        void flush() {
+            ByteString sealed = unsent.get(0).getSealedNonce();
+            if (link != null && unsent.size() == 1 && !sealed.isEmpty()) {
+                link.sendSealed(sealed);
+            } else {
+                unsent.forEach(writer()::add);
+                writer().flush();
+            }
+            unsent.clear();
         }
 
         boolean hasLasted() {
@@ -332,13 +349,22 @@ final class ControllerConnection {
             }
             receiver.received(controller, message, System.nanoTime());
             if (message.hasStanding()) {
-                roundTrips.answered(System.nanoTime());
-                if (isSlowRelay()) {
-                    LoggerFactory.getLogger(ControllerConnection.class)
-                            .warn("Leaving a relay through which controller{} answers too slowly", controller);
-                    wary = true;
-                    hangUp();
-                }
+                judgeRelay(roundTrips.answered(System.nanoTime()));
+            }
+        }
+
+        /** The relay is at fault only if the controller answers a knock quickly between two slow probes. */
+        private void judgeRelay(int slowProbes) {
+            isSlowRelay |= knockWasQuick && slowProbes >= SLOW_PROBES_MAX;
+            knockWasQuick = false;
+            if (isSlowRelay) {
+                LoggerFactory.getLogger(ControllerConnection.class)
+                        .warn("Leaving a relay through which controller{} answers too slowly", controller);
+                wary = true;
+                hangUp();
+            } else if (link != null && (slowProbes + 1) % SLOW_PROBES_MAX == 0) {
+                Knock.ifAnsweredWithin(
+                        RoundTrips.SLOW_NANOS, loop, access.controllers().get(controller), () -> knockWasQuick = true);
             }
         }
 

@@ -6,10 +6,7 @@ import java.util.OptionalLong;
 /** Times the probes of one connection, to tell whether it is too slow for a lease. */
 final class RoundTrips {
     /** With a longer round trip, a lease ends before its renewal comes. */
-    private static final long SLOW_NANOS = Protocol.LEASE_NANOS - Protocol.RENEWAL_NANOS;
-
-    /** In a row, so that neither a storm nor a pause makes agents change their ways. */
-    private static final int SLOW_PROBES_MAX = 5;
+    static final long SLOW_NANOS = Protocol.LEASE_NANOS - Protocol.RENEWAL_NANOS;
 
     private OptionalLong probedNanos = OptionalLong.empty();
     private long answeredNanos;
@@ -19,17 +16,16 @@ final class RoundTrips {
         probedNanos = OptionalLong.of(probedNanos.orElse(nowNanos));
     }
 
-    void answered(long nowNanos) {
-        if (probedNanos.isPresent()) {
-            boolean inARow = followsAnAnswer(probedNanos.getAsLong());
-            slowProbes = nowNanos - probedNanos.getAsLong() > SLOW_NANOS ? (inARow ? slowProbes : 0) + 1 : 0;
-            probedNanos = OptionalLong.empty();
-            answeredNanos = nowNanos;
+    /** Returns how many probes in a row have been slow, or 0 if none was waiting. */
+    int answered(long nowNanos) {
+        if (probedNanos.isEmpty()) {
+            return 0;
         }
-    }
-
-    boolean areTooSlow() {
-        return slowProbes >= SLOW_PROBES_MAX;
+        boolean inARow = followsAnAnswer(probedNanos.getAsLong());
+        slowProbes = nowNanos - probedNanos.getAsLong() > SLOW_NANOS ? (inARow ? slowProbes : 0) + 1 : 0;
+        probedNanos = OptionalLong.empty();
+        answeredNanos = nowNanos;
+        return slowProbes;
     }
 
     /** One slow probe is no sign, since the first on a connection often is. */

@@ -256,11 +256,14 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     private void askForLease(Session current, long nowNanos) {
         leasedNonces += guided ? 1 : 0;
-        send(ToController.newBuilder()
+        ToController.Builder nonce = ToController.newBuilder()
+                .setIndex(current.sent)
                 .setNonce(current.lease.nextNonce(nowNanos))
                 .setDoubtsLedger(!current.resumed || isRestoring())
                 .setLeasedNonces(leasedNonces)
-                .setGapSequence(current.gapSequence));
+                .setGapSequence(current.gapSequence);
+        boolean isRoutine = !nonce.getDoubtsLedger() && current.gapSequence == 0;
+        send(isRoutine ? nonce.setSealedNonce(current.sealNonce(nonce)) : nonce);
     }
 
     private void probe(long nowNanos) {
@@ -350,6 +353,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             current.gapSequence = Math.max(current.gapSequence, epoch.sequence());
             return;
         }
+        current.gapSequence = 0;
         current.answersWithoutFrame = 0;
         current.lease.renew(stamp.nonce(), excerpt.getShortenedNanos());
         accept(current, epoch, BodyCase.FRAME, nowNanos);

@@ -1,10 +1,13 @@
 package io.foreflow.protocol.receiver;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.feed.Seal;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.Excerpt;
 import io.foreflow.wire.FeedFrame;
+import io.foreflow.wire.ToControllerOrBuilder;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,7 @@ final class Session {
     /** It has had the feed's items below this. */
     long position;
 
-    /** Of the last frame that showed a gap in the feed. */
+    /** Of the last frame that showed a gap in the feed, or 0 if a later one has not. */
     long gapSequence;
 
     /** How many probes the leader has answered since its last frame came. */
@@ -45,6 +48,11 @@ final class Session {
     void use(Seal ofStamps, ExcerptCipher ofExcerpts) {
         seal = ofStamps;
         cipher = ofExcerpts;
+    }
+
+    /** Only once it has its keys. */
+    ByteString sealNonce(ToControllerOrBuilder nonce) {
+        return Objects.requireNonNull(seal).sealNonce(nonce);
     }
 
     Optional<Authentic> verify(FeedFrame frame) {

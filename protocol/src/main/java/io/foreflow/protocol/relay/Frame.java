@@ -1,6 +1,7 @@
 package io.foreflow.protocol.relay;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a relay passes on unread. On the wire it is a tag and a length, of four big-endian bytes each, and then the bytes.
  *
- * @param tag a stream's number for bytes of that agent's connection, and minus that number for the agent's stamp. On a trunk a
+ * @param tag a stream's number for bytes of that agent's connection, and minus that number for the agent's stamp or nonce. On a trunk a
  *     stamp goes with the last {@link #EXCERPT}, and on the way to the agent that excerpt's bytes follow it in the same frame
  * @param bytes none means that the stream has closed. Whoever takes the frame releases them
  */
@@ -27,6 +28,14 @@ record Frame(int tag, ByteBuf bytes) {
             out.writeInt(tag).writeInt(length).writeBytes(bytes, at, length);
             at += length;
         } while (at < bytes.writerIndex());
+    }
+
+    /** The same in a buffer of their own. It releases the bytes. */
+    static ByteBuf wrap(ByteBufAllocator allocator, int tag, ByteBuf bytes) {
+        ByteBuf frames = allocator.ioBuffer(HEADER_BYTES + bytes.readableBytes());
+        write(frames, tag, bytes);
+        bytes.release();
+        return frames;
     }
 
     /** Cuts a connection's bytes into frames. */

@@ -8,7 +8,6 @@ import io.foreflow.protocol.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -78,7 +77,7 @@ public final class RackRelay implements AutoCloseable {
                 return;
             }
             Link link = new Link(agent);
-            agent.pipeline().addLast(link, CloseOnError.INSTANCE);
+            agent.pipeline().addLast(new Frame.Reader(Frame.BYTES_MAX), link, CloseOnError.INSTANCE);
             controllers.get(controller).trunk().whenComplete((trunk, failure) -> {
                 if (trunk == null) {
                     agent.close();
@@ -119,24 +118,14 @@ public final class RackRelay implements AutoCloseable {
             }
             CompletableFuture<Trunk> made = new CompletableFuture<>();
             trunk = made;
-            ChannelFuture connecting =
-                    Network.PLAIN.connectUnsecured(loop, controller, channel -> awaitGreeting(channel, made));
-            channels.add(connecting.channel());
-            connecting.addListener(done -> connecting.channel().writeAndFlush(Unpooled.wrappedBuffer(Greeting.TRUNK)));
-            connecting.channel().closeFuture().addListener(closed -> lost(made));
+            Channel dialled = Knock.at(
+                    loop,
+                    controller,
+                    channel -> made.complete(new Trunk(
+                            channel, Protocol.FROM_CONTROLLER_MAX_BYTES, (unused, number) -> channel.close())));
+            channels.add(dialled);
+            dialled.closeFuture().addListener(closed -> lost(made));
             return made;
-        }
-
-        private void awaitGreeting(Channel channel, CompletableFuture<Trunk> made) {
-            Network.giveUpSoon(channel);
-            channel.pipeline().addLast(new Greeting(Greeting.TRUNK.length, GREETING_PATIENCE_MILLIS, greeting -> {
-                if (Greeting.readTrunk(greeting)) {
-                    made.complete(new Trunk(
-                            channel, Protocol.FROM_CONTROLLER_MAX_BYTES, (unused, number) -> channel.close()));
-                } else {
-                    channel.close();
-                }
-            }));
         }
 
         private void lost(CompletableFuture<Trunk> made) {
@@ -164,14 +153,14 @@ public final class RackRelay implements AutoCloseable {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            ByteBuf bytes = (ByteBuf) message;
+            Frame frame = (Frame) message;
             if (trunk == null || !trunk.isOpen() || !agent.isOpen()) {
                 agent.close();
             } else {
                 number = number == 0 ? trunk.open(this) : number;
-                trunk.send(number, bytes);
+                trunk.send(frame.tag() < 0 ? -number : number, frame.bytes());
             }
-            bytes.release();
+            frame.bytes().release();
         }
 
         @Override
@@ -183,15 +172,12 @@ public final class RackRelay implements AutoCloseable {
 
         @Override
         public void received(ByteBuf bytes) {
-            ByteBuf frame = agent.alloc().ioBuffer(Frame.HEADER_BYTES + bytes.readableBytes());
-            Frame.write(frame, number, bytes);
-            bytes.release();
-            write(frame);
+            write(Frame.wrap(agent.alloc(), number, bytes));
         }
 
         /** A short excerpt is copied, which is quicker to write. The rack's agents share a long one, since a snapshot may take a megabyte. */
         @Override
-        public void fed(ByteBuf stamp, ByteBuf excerpt) {
+        public void receivedSealed(ByteBuf stamp, ByteBuf excerpt) {
             int length = excerpt.readableBytes();
             boolean copied = length <= COPIED_MAX_BYTES;
             ByteBuf frame = agent.alloc().ioBuffer(Frame.HEADER_BYTES + stamp.readableBytes() + (copied ? length : 0));

@@ -6,19 +6,27 @@ import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.feed.Seal;
 import io.foreflow.wire.FeedFrame;
 import io.foreflow.wire.FromController;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An agent's end of its connection to a relay. It goes beneath TLS, and hands the feed's frames past it as messages. */
-public final class RelayLink extends ChannelInboundHandlerAdapter {
+public final class RelayLink extends ChannelDuplexHandler {
     /** A paused relay still accepts connections, so only its answer shows that it runs. */
     private static final long ANSWER_PATIENCE_MILLIS = 1500;
 
+    /** The relay numbers its streams itself. */
+    private static final int STREAM = 1;
+
     private final int controller;
     private final Address address;
+    private @Nullable ChannelHandlerContext beneathTls;
 
     private RelayLink(int controller, Address address) {
         this.address = address;
@@ -41,8 +49,25 @@ public final class RelayLink extends ChannelInboundHandlerAdapter {
                         new RelayLink(controller, address));
     }
 
+    /** Sends it beside TLS, after all that has been flushed. */
+    public void sendSealed(ByteString nonce) {
+        ChannelHandlerContext out = Objects.requireNonNull(beneathTls);
+        out.writeAndFlush(out.alloc()
+                .ioBuffer(Frame.HEADER_BYTES + nonce.size())
+                .writeInt(-STREAM)
+                .writeInt(nonce.size())
+                .writeBytes(nonce.toByteArray()));
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        ByteBuf bytes = (ByteBuf) message;
+        context.write(bytes.isReadable() ? Frame.wrap(context.alloc(), STREAM, bytes) : bytes, promise);
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        beneathTls = context;
         context.writeAndFlush(Unpooled.buffer(Greeting.LINK_BYTES)
                 .writeByte(Greeting.LINK)
                 .writeByte(controller)

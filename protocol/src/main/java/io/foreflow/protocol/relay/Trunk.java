@@ -29,8 +29,8 @@ final class Trunk extends ChannelInboundHandlerAdapter {
     interface Stream {
         void received(ByteBuf bytes);
 
-        /** Only a relay is fed. The trunk releases both. */
-        default void fed(ByteBuf stamp, ByteBuf excerpt) {}
+        /** A stamp at a relay, and a nonce, which has no excerpt, at a controller. The trunk releases both. */
+        void receivedSealed(ByteBuf sealed, ByteBuf excerpt);
 
         /** The other end has closed it, or the trunk is lost. */
         void ended();
@@ -97,10 +97,10 @@ final class Trunk extends ChannelInboundHandlerAdapter {
     }
 
     /** The bytes wait a few milliseconds for others. The caller releases them. */
-    void send(int number, ByteBuf bytes) {
+    void send(int tag, ByteBuf bytes) {
         if (channel.isActive()) {
             long nowNanos = System.nanoTime();
-            Frame.write(unsent(), number, bytes);
+            Frame.write(unsent(), tag, bytes);
             boolean full = unsent().readableBytes() >= FULL_BYTES;
             flushWithin(full ? 0 : Math.max(HOLD_NANOS, flushedNanos + GAP_NANOS - nowNanos), nowNanos);
         }
@@ -177,7 +177,7 @@ final class Trunk extends ChannelInboundHandlerAdapter {
             // A slice would pin the buffer that the socket is read into.
             keepExcerpt(frame.bytes().copy());
         } else if (stream != null) {
-            stream.fed(frame.bytes(), lastReceivedExcerpt);
+            stream.receivedSealed(frame.bytes(), lastReceivedExcerpt);
         }
         frame.bytes().release();
     }

@@ -2,6 +2,7 @@ package io.foreflow.protocol.relay;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AbstractChannel;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
@@ -11,6 +12,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.EventLoop;
 import java.net.SocketAddress;
+import java.util.function.Consumer;
 
 /** One stream of a trunk, as a channel of the controller's. It takes TLS and the same handlers as an agent's own socket. */
 public final class TrunkChannel extends AbstractChannel implements Trunk.Stream {
@@ -19,6 +21,7 @@ public final class TrunkChannel extends AbstractChannel implements Trunk.Stream 
     private final ChannelConfig config = new DefaultChannelConfig(this);
     private final Trunk trunk;
     private final int number;
+    private Consumer<byte[]> nonces = nonce -> {};
     private volatile boolean open = true;
 
     TrunkChannel(Channel socket, Trunk trunk, int number) {
@@ -30,6 +33,16 @@ public final class TrunkChannel extends AbstractChannel implements Trunk.Stream 
     /** Sends a frame of the feed beside this channel's own bytes, and after all that have been flushed. */
     public void feed(ByteString excerpt, byte[] stamp) {
         trunk.feed(number, excerpt, stamp);
+    }
+
+    /** They come beside this channel's own bytes, in order with them. */
+    public void onSealedNonce(Consumer<byte[]> listener) {
+        nonces = listener;
+    }
+
+    @Override
+    public void receivedSealed(ByteBuf nonce, ByteBuf excerpt) {
+        nonces.accept(ByteBufUtil.getBytes(nonce));
     }
 
     @Override

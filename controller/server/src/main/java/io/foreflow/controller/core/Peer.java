@@ -75,6 +75,18 @@ public final class Peer {
         heardNanos = nowNanos;
     }
 
+    /** The same for a nonce that has come beside TLS. One that the session's key has not sealed is as good as lost. */
+    public void receivedSealed(byte[] sealed, long nowNanos) throws BadMessageException {
+        if (session != null) {
+            Optional<ToController> nonce = session.subscriber.seal().verifyNonce(sealed, session.id);
+            if (nonce.isPresent()) {
+                received(nonce.get(), nowNanos);
+            }
+        } else if (node != null) {
+            close(lastSessionId);
+        }
+    }
+
     public void disconnected() {
         endSession();
         shard.remove(this);

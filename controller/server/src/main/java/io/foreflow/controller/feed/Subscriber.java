@@ -49,6 +49,10 @@ public final class Subscriber {
         return key;
     }
 
+    public Seal seal() {
+        return seal;
+    }
+
     /** A receiver that has no lease gets a frame even if nothing is renewed, so that it can tell a slow leader from a bad relay. */
     public void asked(long round, boolean leased) {
         rounds[(int) (++lastNonce % REMEMBERED_NONCES)] = round;

@@ -51,21 +51,26 @@ final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
         }
     }
 
+    private final Channel channel;
     private final Peer peer;
     private boolean cutOff;
 
-    private PeerHandler(Peer peer) {
-        this.peer = peer;
+    private PeerHandler(Channel channel, IoShard shard) {
+        this.channel = channel;
+        this.peer = shard.accept(new Socket(channel, new MessageWriter(channel)), System.nanoTime());
     }
 
     /** The shard must be that of the channel's event loop. */
     static void attach(Channel channel, IoShard shard) {
+        PeerHandler handler = new PeerHandler(channel, shard);
         channel.pipeline()
                 .addLast(
                         new MessageReader(ToController.parser(), Protocol.TO_CONTROLLER_MAX_BYTES),
-                        new PeerHandler(
-                                shard.accept(new Socket(channel, new MessageWriter(channel)), System.nanoTime())),
+                        handler,
                         CloseOnError.INSTANCE);
+        if (channel instanceof TrunkChannel relayed) {
+            relayed.onSealedNonce(handler::readSealed);
+        }
     }
 
     @Override
@@ -75,14 +80,28 @@ final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
                 peer.received(message, System.nanoTime());
             }
         } catch (BadMessageException e) {
-            LOG.warn("Closing the connection from {}: {}", context.channel().remoteAddress(), e.getMessage());
-            cutOff = true;
-            context.close();
+            cutOff(e);
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         peer.disconnected();
+    }
+
+    private void readSealed(byte[] nonce) {
+        try {
+            if (!cutOff) {
+                peer.receivedSealed(nonce, System.nanoTime());
+            }
+        } catch (BadMessageException e) {
+            cutOff(e);
+        }
+    }
+
+    private void cutOff(BadMessageException fault) {
+        LOG.warn("Closing the connection from {}: {}", channel.remoteAddress(), fault.getMessage());
+        cutOff = true;
+        channel.close();
     }
 }

@@ -52,7 +52,7 @@ public final class WarmUpController implements AutoCloseable {
     }
 
     /** Starts a second term, with the ledger of the first. */
-    void failOver() {
+    public void failOver() {
         applying.execute(() -> server.controller().startLeading(2));
     }
 

@@ -27,6 +27,8 @@ import io.foreflow.wire.ToController;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -37,13 +39,17 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +101,17 @@ class RelayTest {
         patiently().until(() -> server.controller().ledger().size() == 32_000);
         assertThat(meters.get("foreflow.controller.relays.connected").gauge().value())
                 .isOne();
+    }
+
+    @Test
+    void anIdleAgentsNoncesCostTheLeaderNoRecordOfTls() throws IOException {
+        SlowReading reading = listenAgain();
+        AgentClient client =
+                agent(0, new RecordedGuidance(), relayTo(controller).address());
+
+        patiently().until(() -> reading.sealedNonces.get() >= 20);
+
+        awaitRelayed(client);
     }
 
     @Test
@@ -196,21 +213,41 @@ class RelayTest {
 
     /** Agents that stayed away from their relays would keep an overloaded leader overloaded. */
     @Test
-    void anAgentGoesBackToItsRelayIfTheControllerIsSlowEitherWay() throws IOException {
-        SlowReading reading = new SlowReading();
-        Channel listening = server.listen(networkOf("controller0"), Address.loopback(0));
-        listening.pipeline().addFirst(reading);
-        controller = addressOf(listening);
-        AgentClient client =
-                agent(0, new RecordedGuidance(), relayTo(controller).address());
+    void anAgentKeepsItsRelayAndItsSessionIfTheControllerIsWhatIsSlow() throws IOException {
+        SlowReading reading = listenAgain();
+        RecordedGuidance heard = new RecordedGuidance();
+        AgentClient client = agent(0, heard, relayTo(controller).address());
         awaitRelayed(client);
+        int sessions = heard.sessions;
+        int connections = reading.connections.size();
 
         reading.delayMillis = 200;
+        patiently()
+                .until(() -> reading.connections.size() >= connections + 2
+                        || reading.straight().isPresent());
+        reading.delayMillis = 0;
 
+        awaitRelayed(client);
+        assertThat(heard.sessions).isEqualTo(sessions);
+    }
+
+    @Test
+    void anAgentGoesBackToItsSlowRelayIfTheControllerBecomesSlowToo() throws IOException {
+        SlowReading reading = listenAgain();
+        EventLoop slow = relayLoops.next();
+        AgentClient client = agent(
+                0, new RecordedGuidance(), new RackRelay(slow, Address.loopback(0), List.of(controller)).address());
+        awaitRelayed(client);
+        Future<?> slowness =
+                slow.scheduleWithFixedDelay(() -> LockSupport.parkNanos(200_000_000), 0, 1, TimeUnit.MILLISECONDS);
         Channel straight =
                 patiently().until(reading::straight, Optional::isPresent).orElseThrow();
+
+        reading.delayMillis = 200;
         patiently().until(() -> !straight.isOpen());
+
         reading.delayMillis = 0;
+        slowness.cancel(false);
         awaitRelayed(client);
     }
 
@@ -341,6 +378,14 @@ class RelayTest {
         };
     }
 
+    private SlowReading listenAgain() throws IOException {
+        SlowReading reading = new SlowReading();
+        Channel listening = server.listen(networkOf("controller0"), Address.loopback(0));
+        listening.pipeline().addFirst(reading);
+        controller = addressOf(listening);
+        return reading;
+    }
+
     private static ConditionFactory patiently() {
         return await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(60));
     }
@@ -377,6 +422,7 @@ class RelayTest {
     /** On a listening channel. The connections that it accepts read everything late. */
     private static final class SlowReading extends ChannelInboundHandlerAdapter {
         final List<Channel> connections = new CopyOnWriteArrayList<>();
+        final AtomicInteger sealedNonces = new AtomicInteger();
         volatile long delayMillis;
 
         /** An agent's connection. A relay's own has no TLS. */
@@ -389,12 +435,19 @@ class RelayTest {
         @Override
         public void channelRead(ChannelHandlerContext listener, Object accepted) {
             connections.add((Channel) accepted);
+            Queue<Object> unread = new ArrayDeque<>();
             ((Channel) accepted).pipeline().addFirst(new ChannelInboundHandlerAdapter() {
                 @Override
                 public void channelRead(ChannelHandlerContext context, Object bytes) {
+                    // A sealed nonce's frame has minus its stream's number, and its length.
+                    if (ByteBufUtil.hexDump((ByteBuf) bytes).matches("ffffff..00000020.*")) {
+                        sealedNonces.incrementAndGet();
+                    }
+                    unread.add(bytes);
                     context.executor()
                             .schedule(
-                                    () -> context.fireChannelRead(bytes).fireChannelReadComplete(),
+                                    () -> context.fireChannelRead(unread.remove())
+                                            .fireChannelReadComplete(),
                                     delayMillis,
                                     TimeUnit.MILLISECONDS);
                 }

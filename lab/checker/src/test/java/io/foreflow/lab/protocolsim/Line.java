@@ -53,9 +53,15 @@ final class Line implements PeerChannel {
     }
 
     void toController(ToController message) {
+        // The others share a packet with further messages, inside TLS.
+        boolean besideTls = relay != null && !message.getSealedNonce().isEmpty() && message.getIndex() % 4 != 0;
         toServer(onward -> relay.up(this, message, onward), () -> {
             try {
-                peer.received(message, server.time.now());
+                if (besideTls) {
+                    peer.receivedSealed(message.getSealedNonce().toByteArray(), server.time.now());
+                } else {
+                    peer.received(message, server.time.now());
+                }
             } catch (BadMessageException e) {
                 // A lost greeting is the only way for an honest receiver to offend.
                 if (!e.getMessage().contains("not Hello")) {
