@@ -60,10 +60,10 @@ class Agents:
         shutil.chown(self.hook_directory, ANOTHER_USER if self.options.another_user else SPARK_USER)
 
     def hook_options(self):
-        return print_hook_options(self.command, self.hook_directory) if self.run.contender.has_agents else []
+        return print_hook_options(self.command, self.hook_directory) if self.run.contender.has_hooks else []
 
     def server_options(self):
-        if not self.run.contender.has_agents:
+        if not self.run.contender.has_hooks:
             return []
         return self.hook_options() or [f"-Dspark.shuffle.service.port={BEHIND_PROXY_PORT}"]
 

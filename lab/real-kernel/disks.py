@@ -40,13 +40,14 @@ class Disks:
                 raise SystemExit(f"Could not make a spindle in {options.disk}: {made.stderr}")
         self.mounts = [spindle / "mnt" for spindle in self.spindles] or [directory]
         self.devices = [device_of(mount) for mount in self.mounts]
+        self.tunable = self.devices if self.spindles or not options.shared else []
         self.for_hdfs = [mount / "hdfs" for mount in self.mounts]
         self.for_spark = [mount / "spark" for mount in self.mounts]
 
     def prepare(self, run, stack):
         """Sets the disks up for one run, which ends when the stack closes."""
         for key, value in run.settings("queue.").items():
-            for device in self.devices:
+            for device in self.tunable:
                 override(stack, device / key.replace(".", "/"), value)
         for directory in self.for_spark:
             directory.mkdir()

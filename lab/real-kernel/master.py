@@ -2,6 +2,7 @@
 
 import json
 import socket
+import threading
 from contextlib import ExitStack
 
 import report
@@ -11,9 +12,10 @@ from history import Listing
 from meeting import Chair
 from night import Night
 from night_data import NightData
-from programs import CORES, Programs, await_true, is_listening
+from programs import CORES, Programs, await_true, is_listening, kill_group
 from shuffle_jobs import ShuffleJobs
 from spark import MASTER_PORT, Spark
+from works import Mishap
 
 
 def lead(options, stack):
@@ -41,8 +43,9 @@ def conduct(run, programs, data, workers, running):
     spark = Spark(programs, run, [programs.tmp], agents)
     listing = Listing(programs.home, run, options.results)
     running.enter_context(spark.master())
+    controller = None
     if run.contender.has_controller:
-        running.enter_context(agents.controller(listing.settings()))
+        controller = running.enter_context(agents.controller(listing.settings()))
         await_true(lambda: agents.status("/health"), "the controller")
     await_true(lambda: is_listening(options.name, MASTER_PORT), "Spark's master")
     workers.meet("masters are up")
@@ -56,8 +59,16 @@ def conduct(run, programs, data, workers, running):
     workers.meet("warm")
     workers.meet("synced")
 
+    def on_timing():
+        if run.work.mishap:
+            workers.meet("timing")
+        if run.work.mishap is Mishap.FOREFLOW_LOST and controller:
+            timer = threading.Timer(run.work.mishap_at_s, kill_group, [controller])
+            running.callback(timer.cancel)
+            timer.start()
+
     workers.meet("ready")
-    jobs.run(lambda: run.work.kill_after_s is None or workers.meet("timing"))
+    jobs.run(on_timing)
     workers.meet("over")
 
     hosts = workers.meet("measured")
@@ -66,6 +77,8 @@ def conduct(run, programs, data, workers, running):
         "contender": run.contender.name,
         "settings": run.settings(""),
         "has_hook": bool(agents.hook_options()),
+        "has_agents": run.contender.has_agents,
+        "mishap": run.work.mishap,
         "timed": run.work.timed,
         "memory_mb": None if options.shared else run.work.memory_mb,
         "host_mb_s": options.disk_mb_s * max(1, options.spindles),

@@ -3,6 +3,8 @@
 from collections import Counter
 from statistics import mean
 
+from works import Mishap
+
 MEMORY_TOLERANCE = 0.1
 # The share of a run by which the spindles' backing files may have answered late, on each worker.
 LATENESS_MAX = 0.5
@@ -14,6 +16,10 @@ def is_night(record):
 
 def total(jobs, key):
     return sum(stage[key] for job in jobs for stage in job["stages"])
+
+
+def last_end_ms(jobs):
+    return max(job["end_ms"] for job in jobs if not job.get("is_tiny"))
 
 
 def shuffle_floor_s(record):
@@ -51,7 +57,9 @@ def live_bytes(jobs, at_ms):
 def find_faults(record, spans, seconds):
     jobs, hosts = record["jobs"], record["hosts"]
     faults = sorted({job["answer"] for job in jobs} - {"right"})
-    if any(job["failed_tasks"] for job in jobs):
+    if record.get("mishap") == Mishap.WORKER_LOST:
+        spans = [span for span, host in zip(spans, hosts) if not host["lost_ms"]]
+    elif any(job["failed_tasks"] for job in jobs):
         faults.append("tasks failed")
     allowed_mb = record["memory_mb"]
     if allowed_mb and any(abs(mean(s["given_mb"] for s in span) / allowed_mb - 1) > MEMORY_TOLERANCE for span in spans):
@@ -61,17 +69,21 @@ def find_faults(record, spans, seconds):
     if record["settings"].get("spark.network.crypto.enabled") == "true":
         if any(host["wire"]["plain_blocks"] or host["wire"]["bytes"] < 1e5 for host in hosts):
             faults.append("not seen to be encrypted")
-    if not record["contender"].startswith("direct") and not all(host["agent"] for host in hosts):
-        faults.append("an agent did not answer")
-    elif record["has_hook"] and not all(host["agent"]["hooks"] for host in hosts):
-        faults.append("an agent had no hook")
+    if any(host["agent"] or host["lost_ms"] > last_end_ms(jobs) for host in hosts if host.get("lost_ms")):
+        faults.append("the mishap missed")
+    if record.get("has_agents", not record["contender"].startswith("direct")):
+        agents = [host["agent"] for host in hosts if not host.get("lost_ms")]
+        if not all(agents):
+            faults.append("an agent did not answer")
+        elif record["has_hook"] and not all(agent["hooks"] for agent in agents):
+            faults.append("an agent had no hook")
     return ", ".join(faults)
 
 
 def measure(record):
     jobs, hosts = record["jobs"], record["hosts"]
     start_ms = min(job.get("night_ms", job["start_ms"]) for job in jobs)
-    end_ms = max(job["end_ms"] for job in jobs if not job.get("is_tiny"))
+    end_ms = last_end_ms(jobs)
     from_ms = min(job["middle_ms"] for job in jobs) if record["timed"] == "reduce" else start_ms
     spans = [[s for s in host["samples"] if start_ms <= s["ms"] <= end_ms + 200] for host in hosts]
     whole_ms = end_ms - start_ms
@@ -100,7 +112,7 @@ def measure(record):
         "given_mb": level("given_mb"),
         "cache_mb": level("cache_mb"),
         "own_mb": level("own_mb"),
-        "own_cpu_s": mean(growth("own_cpu_s")),
+        "own_cpu_s": mean(max(sample["own_cpu_s"] for sample in span) - span[0]["own_cpu_s"] for span in spans),
         "saved_s": mean((host.get("agent") or {}).get("saved_s", 0) for host in record["hosts"]),
         "faults": find_faults(record, spans, whole_ms / 1000),
     }
@@ -122,6 +134,19 @@ def measure_night(record, cache_mb):
         "live_per_cache": live / len(record["hosts"]) / (cache_mb * 2 ** 20),
         "spilled_gb": total(jobs, "spilled_bytes") / 1e9,
         "activities": activities(jobs),
+        "failed_tasks": sum(job["failed_tasks"] for job in jobs),
+    } | measure_fetches([fetch for job in jobs for fetch in job.get("fetches", [])])
+
+
+def measure_fetches(fetches):
+    """The times are of those that succeeded. One that fails takes as long as Spark's retries are set to."""
+    seconds = sorted((fetch["to_ms"] - fetch["from_ms"]) / 1000 for fetch in fetches if not fetch["failed"]) or [0]
+    return {
+        "fetches": len(fetches),
+        "failed_fetches": sum(fetch["failed"] for fetch in fetches),
+        "median_fetch": seconds[len(seconds) // 2],
+        "slow_fetch": seconds[len(seconds) * 99 // 100],
+        "slowest_fetch": seconds[-1],
     }
 
 

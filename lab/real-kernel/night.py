@@ -5,7 +5,7 @@ import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
-from night_plan import TINY_APPLICATION, Job, plan, read_sql
+from night_plan import Job, plan, read_sql
 from programs import now_ms
 from works import TINY_EXECUTOR
 
@@ -75,6 +75,12 @@ def play(jobs, start, limit_s, on_change):
     return began_ms, times, errors
 
 
+def executors(work):
+    """What each application has on each worker."""
+    jobs = plan(work.seed, is_deep=work.is_deep)
+    return {job.application: TINY_EXECUTOR if job.is_tiny else work.executor for job in jobs}
+
+
 class Night:
     def __init__(self, work, data, hdfs, listing, limit_s):
         self.work = work
@@ -90,8 +96,7 @@ class Night:
         if not self.data.is_uploaded:
             self.hdfs.upload(self.data.tables, TABLES)
             self.data.is_uploaded = True
-        for name in dict.fromkeys(job.application for job in self.jobs):
-            executor = TINY_EXECUTOR if name == TINY_APPLICATION else self.work.executor
+        for name, executor in executors(self.work).items():
             driver = spark.driver(name, executor, "night.NightDriver", [TABLES, OUTPUT])
             self.applications[name] = Application(running.enter_context(driver))
         for reply in ThreadPoolExecutor(len(self.applications)).map(self.warm_up_one, self.applications):

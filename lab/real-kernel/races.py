@@ -3,8 +3,9 @@
 import re
 from dataclasses import dataclass, replace
 
-from works import EVERY_WORK, NIGHT, WORKS, Work
+from works import EVERY_WORK, NIGHT, PEAK_S, WORKS, Mishap, Work
 
+KINDS = ("direct", "foreflow", "alone", "learned", "hooks")
 PREFIXES = ("spark.", "dfs.", "queue.", "vm.", "agent.", "controller.")
 
 
@@ -16,8 +17,12 @@ class Contender:
     settings: dict
 
     @property
-    def has_agents(self):
+    def has_hooks(self):
         return self.kind != "direct"
+
+    @property
+    def has_agents(self):
+        return self.kind not in ("direct", "hooks")
 
     @property
     def has_controller(self):
@@ -38,9 +43,9 @@ class Run:
 
 
 def parse_contender(name):
-    match = re.fullmatch(r"(direct|foreflow|alone|learned)(?:-(\d+))?(?:@([\w.-]+))?((?:\+[^+=]+=[^+]+)*)", name)
-    if not match:
-        raise ValueError(f"{name}: a contender is direct, foreflow, alone or learned, and [-KB][@BUILD][+KEY=VALUE...]")
+    match = re.fullmatch(r"([a-z]+)(?:-(\d+))?(?:@([\w.-]+))?((?:\+[^+=]+=[^+]+)*)", name)
+    if not match or match[1] not in KINDS:
+        raise ValueError(f"{name}: a contender is one of {', '.join(KINDS)}, and [-KB][@BUILD][+KEY=VALUE...]")
     settings = {"queue.read_ahead_kb": int(match[2])} if match[2] else {}
     for key, value in (setting.split("=", 1) for setting in match[4].split("+")[1:]):
         if not key.startswith(PREFIXES):
@@ -50,10 +55,11 @@ def parse_contender(name):
 
 
 def parse_work(name):
-    if night := re.fullmatch(r"(deep-)?night-(\d+)", name):
-        return replace(NIGHT, seed=int(night[2]), is_deep=bool(night[1]))
+    if night := re.fullmatch(rf"(deep-)?night-(\d+)(?:-({'|'.join(Mishap)})(?:-(\d+))?)?", name):
+        work = replace(NIGHT, seed=int(night[2]), is_deep=bool(night[1]))
+        return replace(work, mishap=Mishap(night[3]), mishap_at_s=int(night[4] or PEAK_S)) if night[3] else work
     if name not in WORKS:
-        raise ValueError(f"{name}: the works are night-SEED, deep-night-SEED, {', '.join(WORKS)}")
+        raise ValueError(f"{name}: the works are [deep-]night-SEED[-MISHAP[-SECOND]], {', '.join(WORKS)}")
     return WORKS[name]
 
 

@@ -13,7 +13,9 @@ from measures import activities, is_night, measure, seconds_of, total
 SHUFFLE = "{seconds:.1f} s, whole {whole:.1f}, floor {floor:.1f}"
 NIGHT = """makespan {seconds:.1f} s, mean job {mean_job:.1f}, tiny jobs {tiny:.1f} (slowest {slowest_tiny:.1f}); \
 floor {disks_s:.0f} from disks, {cores_s:.0f} from cores
-  live shuffles {live_per_cache:.1f} times the cache; spilled {spilled_gb:.1f} GB; tasks: {doing}"""
+  live shuffles {live_per_cache:.1f} times the cache; spilled {spilled_gb:.1f} GB; tasks: {doing}
+  {fetches} fetches: median {median_fetch:.2f} s, slowest 1% from {slow_fetch:.2f} to {slowest_fetch:.2f}; \
+{failed_fetches} failed, and {failed_tasks} tasks"""
 HOSTS = """
   read {read_gb:.1f} GB for {needed_read_gb:.1f} in {kb_per_read:.0f} kB, wrote {written_gb:.1f} for \
 {needed_written_gb:.1f}; disks busy {disks_busy:.0%} (at most {busiest_disk:.0%}), seeking {seeking_s:.0f} s
@@ -77,8 +79,8 @@ def main():
         if options.jobs and is_night(record):
             print("", *list_jobs(record), "", sep="\n")
     if nights := [record for record in records if is_night(record)]:
-        columns = {"Median": "seconds", "Mean job": "mean_job", "Tiny jobs": "tiny", "Floor": "floor"}
-        print(*tabulate(nights, columns), sep="\n")
+        columns = {"Median": "seconds", "Mean job": "mean_job", "Tiny jobs": "tiny", "Slowest 1%": "slow_fetch"}
+        print(*tabulate(nights, columns | {"Floor": "floor"}), sep="\n")
     if others := [record for record in records if not is_night(record)]:
         print(*tabulate(others, {"Median": "seconds", "Whole job": "whole", "Floor": "floor"}), sep="\n")
     return any(measure(record)["faults"] for record in records)

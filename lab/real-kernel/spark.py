@@ -53,9 +53,9 @@ class Spark:
     def master(self):
         return self.java("master", ["org.apache.spark.deploy.master.Master", "--host", self.name])
 
-    def worker(self):
+    def worker(self, slots):
         server = self.agents.server_options() if self.has_service else []
-        offer = ["--host", self.name, "--port", 7078, "--cores", 64, "--memory", "64g"]
+        offer = ["--host", self.name, "--port", 7078, "--cores", slots, "--memory", "64g"]
         return self.java("worker", [*server, "org.apache.spark.deploy.worker.Worker", *offer, self.url])
 
     def driver(self, name, executor, main, arguments):

@@ -11,11 +11,13 @@ from disks import Disks, override
 from hdfs import Hdfs
 from meeting import Member
 from memory import Ballast
-from programs import Programs, await_true
+from night import executors
+from programs import Programs, await_true, kill_group, now_ms
 from samples import Sampler
 from seeks import Attribution
 from spark import Spark
 from wire import Wiretap
+from works import Mishap
 
 # For each worker. It covers what differs between contenders, such as a controller on the same machine.
 ROOM_BETWEEN_RUNS_MB = 1500
@@ -43,6 +45,26 @@ def serve(options, stack):
         master.meet("stopped")
 
 
+def slots(work):
+    """A night's workers have none to spare, or Spark would start a lost worker's executors beside the others."""
+    return sum(executor.cores * executor.count for executor in executors(work).values()) if work.is_night else 64
+
+
+def strike(mishap, agent, servers, is_last_worker):
+    """Returns the time, if this worker has lost a program for good."""
+    agents = [agent] if agent else []
+    lost = []
+    if mishap is Mishap.AGENTS_RESTARTED and agent:
+        Agents.kill(agent)
+    elif mishap is Mishap.FOREFLOW_LOST:
+        lost = agents
+    elif mishap is Mishap.WORKER_LOST and is_last_worker:
+        lost = agents + servers
+    for program in lost:
+        kill_group(program)
+    return now_ms() if lost else None
+
+
 def take_part(run, programs, disks, ballast, master, running):
     options = programs.options
     disks.prepare(run, running)
@@ -56,11 +78,12 @@ def take_part(run, programs, disks, ballast, master, running):
     hdfs = Hdfs(programs, disks.for_hdfs, run.settings("dfs.")) if run.work.is_night else None
 
     master.meet("masters are up")
+    servers = []
     if hdfs:
-        running.enter_context(hdfs.data_node(agents.hook_options()))
+        servers.append(running.enter_context(hdfs.data_node(agents.hook_options())))
     if run.contender.has_agents:
         sampler.agent = running.enter_context(agents.agent(meminfo if options.hosts else None))
-    running.enter_context(spark.worker())
+    servers.append(running.enter_context(spark.worker(slots(run.work))))
     await_true(lambda: programs.has_logged("worker", "Successfully registered with master"), "Spark's worker")
     if sampler.agent:
         await_true(lambda: agents.status("/health" if spark.has_service else "/api/status"), "the agent")
@@ -81,11 +104,11 @@ def take_part(run, programs, disks, ballast, master, running):
     attribution = running.enter_context(Attribution(disks.spindles if options.attribute else []))
     before = disks.counters()
     master.meet("ready")
-    if run.work.kill_after_s is not None:
+    lost_ms = None
+    if run.work.mishap:
         master.meet("timing")
-        time.sleep(run.work.kill_after_s)
-        if sampler.agent:
-            agents.kill(sampler.agent)
+        time.sleep(run.work.mishap_at_s)
+        lost_ms = strike(run.work.mishap, sampler.agent, servers, options.name == options.workers[-1])
     master.meet("over")
 
     spindles = {name: count - before[name] for name, count in disks.counters().items()}
@@ -96,5 +119,5 @@ def take_part(run, programs, disks, ballast, master, running):
     if ballast:
         ballast.let_go(ROOM_BETWEEN_RUNS_MB * len(options.agents_mb))
     measured = {"name": options.name, "samples": samples, "spindles": spindles, "wire": wire, "agent": agent}
-    master.meet("measured", measured | {"seeks": seeks})
+    master.meet("measured", measured | {"seeks": seeks, "lost_ms": lost_ms})
     master.meet("checked")

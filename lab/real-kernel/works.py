@@ -1,6 +1,13 @@
 """What the benchmark can run, and the settings that it runs with. README.md says what each prefix of a setting is."""
 
 from dataclasses import dataclass, field, replace
+from enum import Enum
+
+
+class Mishap(str, Enum):
+    AGENTS_RESTARTED = "agents-restarted"  # Every agent is killed, and started again at once.
+    FOREFLOW_LOST = "foreflow-lost"  # Every agent and the controller are killed for good.
+    WORKER_LOST = "worker-lost"  # Every program of the last worker is killed for good.
 
 
 @dataclass(frozen=True)
@@ -20,7 +27,8 @@ class Work:
     stagger_s: float = 0
     memory_mb: int | None = 650  # For the page cache and the contender together. None leaves them all of it.
     executor: Executor = Executor(4, 2800)
-    kill_after_s: float | None = None  # When every agent is killed, from the start of the timed part.
+    mishap: Mishap | None = None
+    mishap_at_s: float = 0  # From the start of the timed part.
     rehearsals: int = 0  # How often another application first runs the job, to warm up the servers and agents.
     seed: int | None = None  # Of a warehouse night, whose jobs night_plan.py draws.
     is_deep: bool = False  # That night's other shape.
@@ -76,6 +84,8 @@ TUNED_NIGHT = TUNED_SQL | NO_IDLE_SLOTS | {
 DROP_BEHIND = {"dfs.datanode.drop.cache.behind.reads": "true", "dfs.datanode.drop.cache.behind.writes": "true"}
 NIGHT = Work([], SCALED_DOWN | TUNED_NIGHT, "whole", 2048, DROP_BEHIND, memory_mb=800, executor=Executor(3, 1100))
 TINY_EXECUTOR = Executor(1, 600)
+# About when a night has the most shuffle data that is written and not yet read.
+PEAK_S = 30
 
 SMALL_BLOCKS = Work(["repartition:480:200:9600"], TUNED_RDD, "reduce", 512)
 SQL = Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL | NO_IDLE_SLOTS)
@@ -88,7 +98,7 @@ WORKS = {
     "encrypted": replace(SMALL_BLOCKS, settings=TUNED_RDD | ENCRYPTED),
     "encrypted-sql": replace(SQL, settings=SQL.settings | ENCRYPTED),
     "no-service": replace(SMALL_BLOCKS, settings=TUNED_RDD | NO_SERVICE),
-    "killed": replace(SMALL_BLOCKS, kill_after_s=2),
+    "killed": replace(SMALL_BLOCKS, mishap=Mishap.AGENTS_RESTARTED, mishap_at_s=2),
     "three-at-once": Work(THREE, TUNED_RDD, "reduce", 2048),
     "three-staggered": Work(THREE, TUNED_RDD, stagger_s=6),
     "join-aggregate-sort": SQL,

@@ -83,3 +83,26 @@ class MeasuresTest(unittest.TestCase):
     def test_the_list_of_jobs_shows_their_waits(self):
         self.assertIn("| b | b | 25.0 | 80.0 | 2.00 | 4.00 | 1.00 |", list(report.list_jobs(night()))[3])
         self.assertIn("table read 75%, compute 25%", list(report.list_jobs(night()))[3])
+
+    def test_the_slowest_fetches_are_of_all_jobs_and_leave_out_those_that_failed(self):
+        record = night()
+        fetches = [{"from_ms": 7, "to_ms": 7 + ms, "failed": False} for ms in range(1000, 0, -1)]
+        record["jobs"][0]["fetches"] = fetches[:5] + [{"from_ms": 0, "to_ms": 15000, "failed": True}]
+        record["jobs"][2]["fetches"] = fetches[5:]
+        figures = measure(record)
+        self.assertEqual([figures[key] for key in ("slow_fetch", "slowest_fetch", "failed_fetches")], [0.991, 1, 1])
+
+    def test_only_a_lost_worker_excuses_failed_tasks_and_nothing_excuses_a_wrong_answer(self):
+        record = night() | {"has_agents": True, "mishap": "worker-lost"}
+        record["hosts"] = [host() | {"agent": {"hooks": 1}, "lost_ms": None}, host() | {"lost_ms": 30_000}]
+        record["jobs"][0]["failed_tasks"] = 3
+        self.assertEqual(measure(record)["faults"], "")
+        self.assertEqual(measure(record | {"mishap": "foreflow-lost"})["faults"], "tasks failed")
+        record["jobs"][1]["answer"] = "wrong"
+        record["hosts"][0]["agent"] = None
+        self.assertEqual(measure(record)["faults"], "wrong, an agent did not answer")
+
+    def test_a_mishap_that_comes_late_or_leaves_its_agent_alive_is_a_fault(self):
+        for missed in {"lost_ms": 106_000}, {"lost_ms": 30_000, "agent": {"hooks": 1}}:
+            record = night() | {"mishap": "foreflow-lost", "hosts": [host() | missed]}
+            self.assertEqual(measure(record)["faults"], "the mishap missed")

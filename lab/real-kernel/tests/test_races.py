@@ -31,3 +31,13 @@ class RacesTest(unittest.TestCase):
                               ("cached/direct+threads=3", "threads: a setting begins")]:
             with self.assertRaisesRegex(ValueError, message):
                 parse_race(race)
+
+    def test_a_nights_name_may_end_in_a_mishap(self):
+        runs = parse_race("night-4,night-4-worker-lost,deep-night-4-foreflow-lost-8/direct")
+        self.assertEqual([(run.work.mishap, run.work.mishap_at_s) for run in runs], [
+            (None, 0), ("worker-lost", 30), ("foreflow-lost", 8)])
+
+    def test_hooks_without_agents_differ_from_the_rival_in_nothing_else(self):
+        direct, hooks = parse_race("night-1/direct,hooks")
+        self.assertEqual(direct.settings(""), hooks.settings(""))
+        self.assertEqual((hooks.contender.has_hooks, hooks.contender.has_agents), (True, False))

@@ -40,7 +40,7 @@ public final class NightDriver {
 
     public static void main(String[] args) throws Exception {
         SparkSession spark = SparkSession.builder()
-                .config("spark.plugins", TaskWaits.class.getName())
+                .config("spark.plugins", TaskWaits.class.getName() + "," + FetchTimes.class.getName())
                 .getOrCreate();
         NightDriver driver = new NightDriver(spark, new Warehouse(spark, args[0], args[1]));
         print(Map.of("id", spark.sparkContext().applicationId()));
@@ -64,6 +64,7 @@ public final class NightDriver {
                 spark.sparkContext().listenerBus().waitUntilEmpty();
                 reply.putAll(job.meter().counts());
                 reply.put("task_seconds", TaskWaits.secondsOf(name));
+                reply.put("fetches", FetchTimes.of(name));
             } else {
                 // Each job has a pool of its own, so that an application's jobs share its slots evenly.
                 spark.sparkContext().setLocalProperty("spark.scheduler.pool", name);

@@ -1,0 +1,172 @@
+package io.foreflow.lab.spark.night;
+
+import io.foreflow.lab.spark.realkernel.JobMeter;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.api.plugin.SparkPlugin;
+import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
+import org.apache.spark.network.shuffle.BlockStoreClient;
+import org.apache.spark.network.shuffle.DownloadFileManager;
+import org.apache.spark.network.shuffle.checksum.Cause;
+import org.apache.spark.storage.BlockManager;
+import org.apache.spark.util.Clock;
+import org.apache.spark.util.SystemClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times each fetch in the reducer: from its request to another host until the last block has come or failed, with any
+ * retries. Spark's own metrics give only a task's sum, which hides the slowest.
+ */
+public final class FetchTimes implements SparkPlugin {
+    /** In the driver. */
+    private static final Queue<Report> REPORTS = new ConcurrentLinkedQueue<>();
+
+    record Fetch(long fromMillis, long toMillis, boolean failed) implements Serializable {}
+
+    private record Report(@Nullable String job, Fetch fetch) implements Serializable {}
+
+    static List<Map<String, Object>> of(String job) {
+        return REPORTS.stream()
+                .filter(report -> job.equals(report.job()))
+                .map(Report::fetch)
+                .map(fetch -> Map.<String, Object>of(
+                        "from_ms", fetch.fromMillis(), "to_ms", fetch.toMillis(), "failed", fetch.failed()))
+                .toList();
+    }
+
+    @Override
+    public DriverPlugin driverPlugin() {
+        return new DriverPlugin() {
+            @Override
+            public @Nullable Object receive(Object message) {
+                REPORTS.add((Report) message);
+                return null;
+            }
+        };
+    }
+
+    @Override
+    public ExecutorPlugin executorPlugin() {
+        return new ExecutorPlugin() {
+            @Override
+            public void init(PluginContext context, Map<String, String> settings) {
+                BlockManager blocks = SparkEnv.get().blockManager();
+                try {
+                    // Spark has no setting for its client.
+                    Field client = BlockManager.class.getDeclaredField("blockStoreClient");
+                    client.setAccessible(true);
+                    client.set(blocks, new TimedClient(blocks.blockStoreClient(), context));
+                } catch (ReflectiveOperationException e) {
+                    throw new IllegalStateException("This version of Spark keeps its shuffle client elsewhere", e);
+                }
+            }
+        };
+    }
+
+    private static final class TimedClient extends BlockStoreClient {
+        private final BlockStoreClient client;
+        private final PluginContext context;
+
+        TimedClient(BlockStoreClient client, PluginContext context) {
+            this.client = client;
+            this.context = context;
+        }
+
+        @Override
+        public void fetchBlocks(
+                String host,
+                int port,
+                String executor,
+                String[] blocks,
+                BlockFetchingListener listener,
+                DownloadFileManager files) {
+            String job = TaskContext.get().getLocalProperty(JobMeter.GROUP);
+            Consumer<Fetch> report = fetch -> send(new Report(job, fetch));
+            client.fetchBlocks(
+                    host, port, executor, blocks, new Timer(listener, blocks.length, new SystemClock(), report), files);
+        }
+
+        private void send(Report report) {
+            try {
+                context.send(report);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public void getHostLocalDirs(
+                String host, int port, String[] executors, CompletableFuture<Map<String, String[]>> directories) {
+            client.getHostLocalDirs(host, port, executors, directories);
+        }
+
+        @Override
+        public Cause diagnoseCorruption(
+                String host,
+                int port,
+                String executor,
+                int shuffle,
+                long map,
+                int reducer,
+                long sum,
+                String algorithm) {
+            return client.diagnoseCorruption(host, port, executor, shuffle, map, reducer, sum, algorithm);
+        }
+
+        @Override
+        public void close() throws IOException {
+            client.close();
+        }
+    }
+
+    /** Passes each block on. Spark tells a listener of each block once, after any retries. */
+    static final class Timer implements BlockFetchingListener {
+        private final BlockFetchingListener listener;
+        private final Clock clock;
+        private final Consumer<Fetch> onEnd;
+        private final long fromMillis;
+        private int blocksLeft;
+        private boolean failed;
+
+        Timer(BlockFetchingListener listener, int blocks, Clock clock, Consumer<Fetch> onEnd) {
+            this.listener = listener;
+            this.clock = clock;
+            this.onEnd = onEnd;
+            fromMillis = clock.getTimeMillis();
+            blocksLeft = blocks;
+        }
+
+        @Override
+        public void onBlockFetchSuccess(String block, ManagedBuffer data) {
+            listener.onBlockFetchSuccess(block, data);
+            count(false);
+        }
+
+        @Override
+        public void onBlockFetchFailure(String block, Throwable cause) {
+            listener.onBlockFetchFailure(block, cause);
+            count(true);
+        }
+
+        private synchronized void count(boolean isFailure) {
+            failed |= isFailure;
+            if (--blocksLeft == 0) {
+                onEnd.accept(new Fetch(fromMillis, clock.getTimeMillis(), failed));
+            }
+        }
+    }
+}
