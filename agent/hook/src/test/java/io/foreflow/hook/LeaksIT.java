@@ -1,9 +1,6 @@
 package io.foreflow.hook;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
+import io.foreflow.hook.rig.Footprint;
 import io.foreflow.hook.rig.Line;
 import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.Shuffle;
@@ -26,24 +23,12 @@ class LeaksIT extends OnHost {
         Shuffle shuffle = host.start(Line.SPARK_3).shuffle(0, MAPS, 1, 100);
         shuffle.fetch(host.reducer(), 0).awaitEveryByte();
         abandonHeldFetches(5);
-        long[] before = use();
+        Footprint before = Footprint.of(host.server());
 
         abandonHeldFetches(30);
 
         // The 3,000 connections held 48 MB of requests in all. The book may keep 2 MB of their calls.
-        await().atMost(30, SECONDS).untilAsserted(() -> {
-            long[] after = use();
-            System.out.println(Arrays.toString(before) + " became " + Arrays.toString(after));
-            assertThat(after[0]).as("heap").isLessThan(before[0] + (3 << 20));
-            assertThat(after[1]).as("threads").isLessThanOrEqualTo(before[1]);
-            assertThat(after[2]).as("descriptors").isLessThanOrEqualTo(before[2]);
-        });
-    }
-
-    private long[] use() throws Exception {
-        return Arrays.stream(host.server().ask().split(" ", -1))
-                .mapToLong(Long::parseLong)
-                .toArray();
+        before.awaitAgain(host.server(), 3 << 20);
     }
 
     /** Spark's own client would take threads and a second to close, so these speak its protocol by hand. */

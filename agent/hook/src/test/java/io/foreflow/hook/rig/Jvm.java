@@ -20,6 +20,8 @@ public final class Jvm implements AutoCloseable {
     Jvm(String javaHome, List<String> arguments, Path log) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 javaHome + "/bin/java", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
+        // Otherwise three collections in four leave megabytes of garbage, which a footprint would count.
+        command.add("-XX:MarkSweepAlwaysCompactCount=1");
         command.addAll(arguments);
         this.log = log;
         process = new ProcessBuilder(command)
@@ -35,9 +37,13 @@ public final class Jvm implements AutoCloseable {
     }
 
     public String ask() throws IOException {
-        process.getOutputStream().write('\n');
-        process.getOutputStream().flush();
+        tell("");
         return line();
+    }
+
+    public void tell(String line) throws IOException {
+        process.getOutputStream().write((line + "\n").getBytes(UTF_8));
+        process.getOutputStream().flush();
     }
 
     public long pid() {

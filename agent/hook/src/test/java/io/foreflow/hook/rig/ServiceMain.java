@@ -20,8 +20,8 @@ import org.apache.spark.network.util.MapConfigProvider;
 import org.apache.spark.network.util.TransportConf;
 
 /**
- * Spark's own shuffle server, set up from system properties. It prints its port, and then for each line that it reads its
- * heap, threads and descriptors. It is Java 8.
+ * Spark's own shuffle server, set up from system properties. It prints its port, and then for each empty line its
+ * heap, threads and descriptors. Any other line names an application that has ended. It is Java 8.
  */
 public final class ServiceMain {
     private ServiceMain() {}
@@ -40,7 +40,11 @@ public final class ServiceMain {
                 .createServer(settings.getOrDefault("bind", "127.0.0.1"), 0, bootstraps)
                 .getPort());
         BufferedReader lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-        while (lines.readLine() != null) {
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+            if (!line.isEmpty()) {
+                handler.applicationRemoved(line, false);
+                continue;
+            }
             System.gc();
             System.out.println(
                     ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed()

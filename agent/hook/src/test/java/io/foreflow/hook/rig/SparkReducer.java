@@ -45,7 +45,7 @@ public final class SparkReducer implements Reducer {
                 new ServiceMain.Secret(settings.get("secret")),
                 settings.containsKey("secret"),
                 60_000);
-        client.init("app");
+        client.init(settings.getOrDefault("application", "app"));
     }
 
     @Override
