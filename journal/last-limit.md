@@ -6,8 +6,8 @@ let the rest go together, the disk collapsed, and fetches that came later waited
 **Cause.** The limit was set below Spark's timeout of 120 s when a held connection heard nothing. The hook now keeps it alive, so letting go protects nothing: it makes each block come
 later, and a block that is being sent does count against the timeout.
 
-**Decision.** The limit stays at 100 s, and that night is still an expected failure. [One design](../experiments/last-limit/README.md) mended it: while a disk gives bytes, the scheduler
-vouched for its held fetches, for up to 15 minutes. But that every hold ends by 100 s is a promise too, and we have not shown that no design can keep both.
+**Decision.** The limit stays at 100 s, and the disk [prepares for it](#preparing-for-the-limit). [An earlier design](../experiments/last-limit/README.md) mended that night too: while a disk gives bytes, the scheduler
+vouched for its held fetches, for up to 15 minutes. But that every hold ends by 100 s is a promise too.
 
 These are 173 random nights without faults, each with one more map of 16 to 40 GB:
 
@@ -18,7 +18,7 @@ These are 173 random nights without faults, each with one more map of 16 to 40 G
 | The scheduler vouches | 0 | 1.175 |
 
 In the seed itself, windows of 3 MB still leave two holds of over a minute, where there were ten. Those of 6 and 12 MB leave nine and eight, probably because they evict each other.
-Not tried: letting the queue go in order of size, or slowing the reducers that bring it.
+Not tried: slowing the reducers that bring the queue.
 
 **Hadoop keeps its 170 s.** Its sign of life is one byte of a header of 41, every 4 s. Spacing the bytes out would allow any hold under the default timeout of 180 s, but would time out a job that
 has set a shorter one, which no server can see. Any byte of a released reply does keep it alive, so letting go is safe there, and only slow. Seed 641177411905 asks one disk for 26 GB at once, which is 173 s at its best rate, so
@@ -34,4 +34,36 @@ About 34,000 more nights without faults were audited, all while the scheduler vo
 | Five of Hadoop's, at 53 to 58 s | Streams became overdue at 50 s | At 46 s, as single fetches do. The longest was then 54.5 s |
 | 920000019704 | A reply of 4.6 GB had one path of 21 MB/s, and reached the last limit | None: the audit had blamed the disk |
 | 940000029249 | A short block waited 60.6 s behind one stream of 7 GB, with too little memory for a window | An overdue short block may be one stream more than the learnt limit |
-| 940000038909 | With 9 MB, 12 disks a host and full uplinks, fetches wait by turns for their connections and their disks, for up to 100 s | Not mended. It is an expected failure |
+| 940000038909 | With 9 MB, 12 disks a host and full uplinks, fetches wait by turns for their connections and their disks, for up to 100 s | [Below](#the-four-nights-that-were-left) |
+
+## The four nights that were left
+
+All four had agents with 5 to 28 MB, so we guessed that such an agent should not try to read ahead. Traces of their queues showed otherwise: little memory only means that long blocks are streams.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 940000038909 | Each path was slower than the disk, so one stream never showed its full rate. Three streams then ran for 70 s at 67 MB/s of 150, with nothing to compare that with | The gate tries one stream fewer, and compares with the most that the network has taken. Comparing alone was not enough: three streams start within 30 ms, so no sample had two |
+| 950000004995 | 80 blocks of 2 MB waited over 90 s behind one stream of 14.7 GB, since only blocks under 1 MB could pass. One was then counted as expired while its connection was busy | A block may pass a stream that has 64 times as much left. No fetch expires while the server could not start on it |
+| 810000009681 | First come, first served leaves a little of every connection for the last limit, and each becomes a stream | Below |
+| 950000002764 | One reply of about 7 GB has a path of 42 MB/s | None. Its last blocks cannot start before the limit, so the audit's allowance for such links stays, and this night is a test of it |
+
+## Preparing for the limit
+
+These faults are too rare to tune on, so we added one map of 12 to 25 GB to each of 256 random nights without faults. In 31 a fetch waited for 99 s or more. Geometric means over those, against the code before:
+
+| Design | Makespan | Mean job | Nights that fail the audit |
+|---|---|---|---|
+| Before | | | 4 |
+| The disk first finishes the connections that need least | -6.1% | -1.6% | 3 |
+| Windows go only to fetches that are being sent, and divide the memory evenly | -5.3% | -4.6% | 3 |
+| **Both** | **-10.7%** | **-6.1%** | **2** |
+
+Windows used to go to every fetch that was let go, though all but one on each connection only waited. Shortest block first mended seed 810000009681 too, at 167 s against 157, but left another night at 233 s against 140.
+On Hadoop's one such night the new order made the mean job 17% longer, and held a block of an idle disk to the limit, so Hadoop keeps the old one.
+
+**The cost.** A small job that shares a connection which is left for the limit waits with it. In the worst of the 31 by makespan, which ended 6% later, the mean job doubled.
+
+Those nights showed two more faults. A fetch that was 17th or later in its connection's line expired at 90 s although its disk was working, even past a set `streams_per_disk`. And on one
+connection, long blocks were begun by urgency until all the others were overdue together, which held some for 70 s behind a queue of 22 s. They now go oldest first when time is short.
+
+**What no order mends.** The server sends a connection's blocks one at a time, so whatever the limit has let go is ahead of that connection's later fetches, from any disk.

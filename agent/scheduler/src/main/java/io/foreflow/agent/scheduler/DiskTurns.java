@@ -141,7 +141,7 @@ final class DiskTurns implements DiskGate.Valve {
 
     /** Begins a long block that waits for its connection, if it is more urgent than the waiter. */
     private boolean beginBlocked(DiskGate gate, @Nullable Read waiter, long nowNanos) {
-        Read blocked = readAhead.queued.longBefore(gate.disk, DiskGate.urgencyOf(waiter));
+        Read blocked = readAhead.queued.longBefore(gate.disk, DiskGate.urgencyOf(waiter), gate.isTight);
         return blocked != null && fetches.beginLong(blocked, nowNanos);
     }
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production scheduler and planner through whole random nights. To repeat one, run the long test with
@@ -62,10 +61,11 @@ class RandomNightsTest {
         check(920_000_011_153L, 1, Policy.FOREFLOW);
     }
 
-    /** A reply of 4.6 GB has one path, of 21 MB/s. */
-    @Test
-    void soDoesOneWhoseLinkTakesMinutesOverOneReply() {
-        check(920_000_019_704L, 1, Policy.FOREFLOW, Allowance.SWAMPED_DISKS_AND_LINKS);
+    /** A reply of 4.6 GB has one path, of 21 MB/s. In the other night, one of about 7 GB has 42 MB/s. */
+    @ParameterizedTest
+    @ValueSource(longs = {920_000_019_704L, 950_000_002_764L})
+    void soDoesOneWhoseLinkTakesMinutesOverOneReply(long seed) {
+        check(seed, 1, Policy.FOREFLOW, Allowance.SWAMPED_DISKS_AND_LINKS);
     }
 
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
@@ -106,22 +106,17 @@ class RandomNightsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "28 MB cannot read on for all that the last limit lets go",
-            withExceptions = AssertionError.class)
     void soDoesSuchANightWithVeryLittleMemory() {
         check(810_000_009_681L, 1, Policy.FOREFLOW);
     }
 
-    @Test
-    void soDoesOneInWhichAStreamOfGigabytesHasItsDisksOnlyPlace() {
-        check(940_000_029_249L, 1, Policy.FOREFLOW);
+    @ParameterizedTest
+    @ValueSource(longs = {940_000_029_249L, 950_000_004_995L})
+    void soDoesOneInWhichAStreamOfGigabytesHasItsDisksOnlyPlace(long seed) {
+        check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With 9 MB, fetches wait by turns for their connections and their disks",
-            withExceptions = AssertionError.class)
     void soDoesOneWithVeryLittleMemoryAndFullUplinks() {
         check(940_000_038_909L, 1, Policy.FOREFLOW);
     }

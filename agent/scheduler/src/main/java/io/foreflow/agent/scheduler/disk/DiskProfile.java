@@ -82,6 +82,10 @@ public final class DiskProfile {
     private int calibrationsDue = FIRST_CALIBRATIONS;
 
     private int comparisons;
+    /** For how long it has been saturated with no full rate to compare. */
+    private long doubtNanos;
+
+    private boolean hasDoubted;
     private long poorNanos;
     private long starvedNanos;
     private int starvedReads;
@@ -202,14 +206,15 @@ public final class DiskProfile {
 
     /** The disk gave all that it could to more streams than its width. */
     private void compare(double streams, double rate, long nanos) {
-        if (fullRate == 0) {
+        int level = (int) Math.ceil(streams - NOISE);
+        if (fullRate == 0 && !isPoor(rate)) {
             // Nothing shows whether fewer streams would give more, so go back and see.
             if (!seekless && rate < (1 - NOISE) * nicBytesPerSecond) {
                 startAgain();
+                doubt(level, nanos);
             }
         } else if (isPoor(rate)) {
             // A busy machine or a slow reader can spoil a few samples.
-            int level = (int) Math.ceil(streams - NOISE);
             poorNanos += nanos;
             if (level > FIRST_LIMIT || poorNanos >= (level <= harmless ? 4 : 1) * POOR_NANOS) {
                 collapsed(level);
@@ -228,8 +233,18 @@ public final class DiskProfile {
         }
     }
 
+    /** Streams that the network holds back would fill its places again before fewer had been measured. */
+    private void doubt(int streams, long nanos) {
+        doubtNanos += nanos;
+        if (!told && !hasDoubted && streams > 2 && doubtNanos >= 4 * POOR_NANOS) {
+            hasDoubted = true;
+            limit = Math.min(limit, streams - 1);
+        }
+    }
+
+    /** Behind paths that are slower than the disk, no single stream ever shows its full rate. */
     private boolean isPoor(double rate) {
-        return rate < (1 - NOISE) * fullRate;
+        return rate < (1 - NOISE) * (fullRate > 0 || seekless ? fullRate : takenRate);
     }
 
     private static double smooth(double mean, double value) {

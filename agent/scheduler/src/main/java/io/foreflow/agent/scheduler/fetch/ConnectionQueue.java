@@ -34,6 +34,8 @@ public final class ConnectionQueue {
     private final Long2ObjectMap<Deque<Read>> heldByStream = new Long2ObjectOpenHashMap<>(1);
     private final Int2ObjectMap<Line> lines = new Int2ObjectArrayMap<>();
 
+    private long heldBytes;
+
     /** What the server has yet to send of released fetches. */
     long owedBytes;
 
@@ -56,6 +58,7 @@ public final class ConnectionQueue {
     private int missDisk;
 
     void add(Read read) {
+        heldBytes += read.sizeBytes;
         held.add(read);
         heldByStream.computeIfAbsent(read.stream, stream -> new ArrayDeque<>(1)).add(read);
     }
@@ -63,6 +66,7 @@ public final class ConnectionQueue {
     /** It is no longer held. Wakes the fetches for which that may change something. */
     void remove(Read read, Consumer<Read> wake) {
         held.remove(read);
+        heldBytes -= read.sizeBytes;
         stand(read, NO_LINE, wake);
         Deque<Read> stream = heldByStream.get(read.stream);
         stream.remove(read);
@@ -136,6 +140,15 @@ public final class ConnectionQueue {
     /** Whether this is the oldest fetch and is overdue, and a later one has taken the socket from it. */
     boolean isOvertaken(Read read, long nowNanos) {
         return holdsOverdue(nowNanos) && held.first() == read && releasedArrivalNanos - read.arrivedNanos > 0;
+    }
+
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    /** Whether the front of its line is full without it. */
+    boolean isBehindFront(Read read) {
+        return read.line != NO_LINE && lines.get(read.line).rest.contains(read);
     }
 
     boolean holdsAny() {

@@ -53,7 +53,7 @@ public final class Deadlines {
     }
 
     /** When a fetch is let go, if that could help it. */
-    static long expiryNanos(MapOutput output) {
+    public static long expiryNanos(MapOutput output) {
         return lastNanos(output) - EXPIRY_LEAD_NANOS;
     }
 

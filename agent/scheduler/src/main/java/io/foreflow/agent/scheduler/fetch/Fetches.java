@@ -100,11 +100,7 @@ public final class Fetches {
     /** The server has begun a fetch that was not released. */
     public void started(Read read, long nowNanos) {
         if (read.isHeld()) {
-            if (read.isOlderThanOverdue(nowNanos)
-                    && readAhead.isLong(read)
-                    && stateOf(read) == BlockCache.State.ABSENT) {
-                longReads.adopt(read, nowNanos);
-            }
+            read.reachedLastLimit = read.isOlderThanOverdue(nowNanos);
             letGo(read, nowNanos);
         }
     }
@@ -120,6 +116,11 @@ public final class Fetches {
         read.activeNanos = bytes > 0 ? nowNanos : read.activeNanos;
         if (read.stage == Read.Stage.RUNNING) {
             gates.progressed(read, bytes, nowNanos);
+            if (bytes > 0 && read.reachedLastLimit && readAhead.isLong(read) && longReads.adopt(read, nowNanos)) {
+                leaveGate(read, false, nowNanos);
+                moveTo(read, Read.Stage.CACHED);
+                steerer.sendingFromCache(read);
+            }
         }
         longReads.readOn(read, nowNanos);
     }
@@ -138,9 +139,7 @@ public final class Fetches {
         }
         steerer.ended(read);
         if (read.stage == Read.Stage.RUNNING) {
-            gates.touch(read.output.disk).ended(read, complete, nowNanos);
-            read.connection.missEnded();
-            read.connection.forEachAtFront(wake);
+            leaveGate(read, complete, nowNanos);
         }
         boolean wasHit = read.stage == Read.Stage.CACHED;
         moveTo(read, Read.Stage.ENDED);
@@ -159,6 +158,12 @@ public final class Fetches {
         } else {
             cache.setDone(output, first, end, false);
         }
+    }
+
+    private void leaveGate(Read read, boolean wasRead, long nowNanos) {
+        gates.touch(read.output.disk).ended(read, wasRead, nowNanos);
+        read.connection.missEnded();
+        read.connection.forEachAtFront(wake);
     }
 
     /** These blocks have entered or left the cache. */
@@ -331,10 +336,13 @@ public final class Fetches {
         MapOutput file = read.output.file;
         if (nowNanos - read.arrivedNanos < Deadlines.expiryNanos(file)
                 || read.connection.owedBytes > owedForMissBytes
-                || !read.connection.isNextInStream(read)) {
+                || !read.connection.isNextInStream(read)
+                || (read.stage == Read.Stage.BLOCKED && !read.connection.takesAnotherMiss(read.output.disk))) {
             return false;
         }
-        boolean waitsForDisks = read.stage == Read.Stage.WAITING || read.stage == Read.Stage.LOADING;
+        boolean waitsForDisks = read.stage == Read.Stage.WAITING
+                || read.stage == Read.Stage.LOADING
+                || (read.isMiss() && read.connection.isBehindFront(read));
         return !waitsForDisks
                 || (!toldLimit && gates.of(read.output.disk).hasGivenNothing(Deadlines.OVERDUE_NANOS, nowNanos));
     }

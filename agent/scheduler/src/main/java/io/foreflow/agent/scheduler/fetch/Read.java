@@ -56,6 +56,9 @@ public final class Read extends DiskStream {
 
     public long releasedNanos;
     public boolean wasReadAhead;
+    /** Its caller has let it go, though its disk had no place for it. */
+    boolean reachedLastLimit;
+
     /** When it arrived, or last made progress. */
     public long activeNanos;
 

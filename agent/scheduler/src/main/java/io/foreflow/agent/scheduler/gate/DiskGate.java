@@ -52,6 +52,9 @@ public final class DiskGate {
     /** More short ones would be chosen before their neighbours' reducers have started. */
     private static final int DEPTH_LOADS = 4;
 
+    /** A read is short beside a stream that has this many times as much left. */
+    private static final int SHORT_DIVISOR = 64;
+
     /** Before even those that are overdue. */
     private static final long KEEP_ALIVE_RANK = -2;
 
@@ -379,11 +382,12 @@ public final class DiskGate {
     /** One stream of a few GB can keep a disk's only place for a minute, and a short read beside it costs little. */
     private boolean slipsIn(Read next, long nowNanos) {
         return mayOverfill
-                && !next.large
                 && next.isOlderThanOverdue(nowNanos)
                 && loads == 0
                 && running.size() <= profile.limit()
-                && any(stream -> stream.large);
+                && any(stream -> stream instanceof Read read
+                        && read.large
+                        && (!next.large || read.remainingBytes() > SHORT_DIVISOR * next.sizeBytes));
     }
 
     private int places(boolean forLargeRead) {

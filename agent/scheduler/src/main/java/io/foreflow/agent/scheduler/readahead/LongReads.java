@@ -32,9 +32,6 @@ public final class LongReads {
     /** One window takes at most this part of what is left, so that many slow readers leave room for another. */
     private static final int ROOM_DIVISOR = 4;
 
-    /** The same for one of the crowd that the last limit lets go. */
-    private static final int ADOPTED_DIVISOR = 128;
-
     /** With less memory its runs would lose more to seeks than a stream of the server's does. */
     private static final int WINDOW_MIN_SEEKS = 24;
 
@@ -46,7 +43,7 @@ public final class LongReads {
 
     /** The part of one long block that is read ahead of its reader. */
     public static final class Window {
-        /** Otherwise its fetch has gone already, and it does not grow. */
+        /** Otherwise its fetch has gone already. */
         private final boolean hadTurn;
 
         private long sizeBytes;
@@ -68,6 +65,9 @@ public final class LongReads {
     private final Evictions evictions;
     private final Gates gates;
     private final long seekBytes;
+
+    /** The open windows that had no turn. They divide the memory evenly. */
+    private int adopted;
 
     public LongReads(Loads loads, BlockCache cache, Evictions evictions, Gates gates, long seekBytes) {
         this.loads = loads;
@@ -103,13 +103,18 @@ public final class LongReads {
         return true;
     }
 
-    /** The last limit on holds has let the fetch go. Dozens tend to follow, whose own streams would collapse the disk. */
-    public void adopt(Read read, long nowNanos) {
-        long bytes =
-                Math.max(RUNS_IN_WINDOW * seekBytes, Math.min(wantedBytes(read), cache.freeBytes() / ADOPTED_DIVISOR));
-        if (bytes <= cache.freeBytes()) {
-            open(read, new Window(false), bytes, nowNanos);
+    /**
+     * The last limit on holds has let the fetch go, and the server is sending it. Dozens tend to come at once, whose own streams
+     * would collapse the disk. Returns false if there is no memory for it.
+     */
+    public boolean adopt(Read read, long nowNanos) {
+        long bytes = RUNS_IN_WINDOW * seekBytes;
+        if (bytes > cache.freeBytes() || bytes > read.remainingBytes()) {
+            return false;
         }
+        adopted++;
+        open(read, new Window(false), bytes, nowNanos);
+        return true;
     }
 
     private void open(Read read, Window window, long windowBytes, long nowNanos) {
@@ -129,8 +134,7 @@ public final class LongReads {
         }
         while (window.queuedBytes < read.sizeBytes && window.runsInFlight < 2) {
             long aheadBytes = Math.max(0, window.queuedBytes - read.sentBytes);
-            long grownBytes = Math.min(wantedBytes(read), (window.sizeBytes + roomBytes(SHARE_MAX)) / ROOM_DIVISOR);
-            resize(window, Math.max(window.sizeBytes, window.hadTurn ? grownBytes : 0));
+            resize(window, Math.max(window.sizeBytes, Math.min(wantedBytes(read), shareBytes(window))));
             long runBytes = runBytes(read, window);
             if (Math.min(read.remainingBytes(), aheadBytes + runBytes) > window.sizeBytes) {
                 break;
@@ -157,6 +161,7 @@ public final class LongReads {
         Window window = read.window;
         if (window != null) {
             read.window = null;
+            adopted -= window.hadTurn ? 0 : 1;
             cache.setDone(read.output, read.firstPartition, read.endPartition, false);
             resize(window, 0);
             advance(read, window, read.sizeBytes);
@@ -169,6 +174,15 @@ public final class LongReads {
         return Math.min(
                 read.remainingBytes(),
                 Math.min(RUNS_IN_WINDOW * RUN_SEEKS * seekBytes, FIRST_WINDOW_SEEKS * seekBytes + read.sentBytes));
+    }
+
+    private long shareBytes(Window window) {
+        long mostBytes = window.sizeBytes + roomBytes(SHARE_MAX);
+        if (window.hadTurn) {
+            return mostBytes / ROOM_DIVISOR;
+        }
+        // By the end of its first run, the rest of its crowd has come.
+        return window.hasFirstRun ? Math.min(mostBytes, (long) (SHARE_MAX * cache.capacityBytes()) / adopted) : 0;
     }
 
     private long roomBytes(double share) {

@@ -44,14 +44,15 @@ public final class QueuedFetches implements ReadPolicy {
         large.of(read.output.disk).remove(read);
     }
 
-    /** The most urgent fetch that is left to {@link LongReads}, if its rank is lower than this. */
-    public @Nullable Read longBefore(int disk, long rank) {
+    /** The most urgent fetch that is left to {@link LongReads}, or the oldest if time is short. Its rank is lower than this. */
+    public @Nullable Read longBefore(int disk, long rank, boolean isTimeShort) {
         Read best = null;
         Iterator<Read> reads = large.of(disk).iterator();
         for (int choices = 0; choices < CHOICES_MAX && reads.hasNext(); choices++) {
             Read read = reads.next();
             cache.budget.spend(1);
-            if (read.rank < (best == null ? rank : best.rank) && !read.braked && isLong.test(read)) {
+            boolean isBetter = best == null || (isTimeShort ? read.serial < best.serial : read.rank < best.rank);
+            if (isBetter && read.rank < rank && !read.braked && isLong.test(read)) {
                 best = read;
             }
         }

@@ -1,0 +1,109 @@
+package io.foreflow.agent.scheduler.gate;
+
+import static io.foreflow.agent.scheduler.RunningHost.FAST;
+import static io.foreflow.agent.scheduler.TestHost.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.scheduler.HoldLimit;
+import io.foreflow.agent.scheduler.RunningHost;
+import io.foreflow.agent.scheduler.RunningHost.Pull;
+import io.foreflow.agent.scheduler.RunningHost.Reader;
+import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.agent.scheduler.TestHost;
+import io.foreflow.common.model.MapOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A disk is asked for a minute's work or more at once. */
+class SwampedDiskTest {
+    private RunningHost host = new RunningHost();
+    private final List<Pull> pulls = new ArrayList<>();
+
+    @Test
+    void aCollapseIsNoticedThoughNoPathTakesTheDisksWholeRate() {
+        TestHost fluid = new TestHost();
+        fluid.diskRate = TestHost.disk(2, 40);
+        MapOutput output = fluid.write(0, 300 * MB);
+        IntStream.range(0, 20).forEach(partition -> fluid.request(output, partition).networkRate = 70 * MB);
+
+        fluid.run(60);
+
+        assertThat(fluid.released).hasSize(20);
+    }
+
+    @Test
+    void aBlockOfMegabytesDoesNotWaitAMinuteBehindOneOfGigabytes() {
+        TestHost fluid = new TestHost();
+        fluid.diskRate = TestHost.disk(1, 80);
+        MapOutput lesson = fluid.write(0, 150 * MB);
+        IntStream.range(0, 10).forEach(partition -> fluid.request(lesson, partition));
+        fluid.run(20);
+        assertThat(fluid.disk().limit()).isOne();
+        fluid.request(fluid.write(1, 15_000 * MB), 0);
+        TestHost.Pull small = fluid.request(fluid.write(2, 2 * MB), 0);
+
+        fluid.run(60);
+
+        assertThat(fluid.released).contains(small);
+    }
+
+    @Test
+    void fetchesAtTheBackOfACrowdedConnectionKeepToASetLimit() {
+        host = new RunningHost(SchedulerSettings.local(TestHost.MEMORY, 1));
+        ask(1, 1, 20_000 * MB);
+        ask(1, 40, 50 * MB);
+
+        host.run(99);
+
+        assertThat(pulls).filteredOn(Pull::isReleased).hasSize(1);
+    }
+
+    /** The disk has 133 s of work, so it can finish three connections in four. */
+    @Test
+    void theLastLimitLetsGoOfFewConnections() {
+        ask(16, 10, 125 * MB);
+
+        run(101);
+
+        assertThat(host.readers).filteredOn(reader -> !reader.isDone()).hasSizeBetween(4, 6);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the server first sends all that the last limit has let go",
+            withExceptions = AssertionError.class)
+    void suchAConnectionStillFetchesFromAnIdleDisk() {
+        host.disks.of(0).bytesPerSecond = MB;
+        ask(1, 130, MB);
+        run(101);
+
+        Pull other = host.readers.get(0).ask(host.write(1, 1, 1, at -> MB), 0);
+
+        assertThat(host.runUntil(other::isReleased, 5)).isTrue();
+    }
+
+    private void ask(int connections, int blocksEach, long blockBytes) {
+        MapOutput output = host.write(0, 0, connections * blocksEach, at -> blockBytes);
+        List<Reader> readers = IntStream.range(0, connections)
+                .mapToObj(unused -> host.new Reader(FAST))
+                .toList();
+        IntStream.range(0, output.partitions())
+                .forEach(at -> pulls.add(readers.get(at % connections).ask(output, at)));
+    }
+
+    /** With the agent's last limit. */
+    private void run(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            host.run(1);
+            for (Pull pull : pulls) {
+                if (!pull.isReleased() && 1e9 * pull.heldSeconds() >= HoldLimit.nanosFor(pull)) {
+                    host.release(pull);
+                    host.scheduler.started(pull, host.nowNanos);
+                }
+            }
+        }
+    }
+}

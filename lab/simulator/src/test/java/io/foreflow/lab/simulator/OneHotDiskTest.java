@@ -1,0 +1,50 @@
+package io.foreflow.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.Policy;
+import io.foreflow.lab.scenario.Scenario;
+import io.foreflow.lab.simulator.policy.Tuning;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** All reducers want one map's output, which takes its disk a minute or more. */
+class OneHotDiskTest {
+    @Test
+    void theDiskKeepsMostOfItsRateWhenTheLastLimitLetsFetchesGo() {
+        RunReport report =
+                play("racks: 4, hosts_per_rack: 4, reduce_slots: 24, agent_memory: 100MB, disk: {knee: 2}", 200, 25);
+
+        assertThat(report.makespanS()).isLessThan(1.25 * report.boundS());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "10 MB cannot read on for all that the last limit lets go",
+            withExceptions = AssertionError.class)
+    void soItDoesWithVeryLittleMemory() {
+        RunReport report =
+                play("racks: 4, hosts_per_rack: 4, reduce_slots: 24, agent_memory: 10MB, disk: {knee: 2}", 200, 25);
+
+        assertThat(report.makespanS()).isLessThan(1.25 * report.boundS());
+    }
+
+    @Test
+    void urgentLongBlocksDoNotKeepOldOnesOffTheirConnectionForAMinute() {
+        RunReport report = play("racks: 1, hosts_per_rack: 1, reduce_slots: 24, agent_memory: 700MB", 95, 13);
+
+        assertThat(report.delivery().fetchWaitMaxS()).isLessThan(60);
+    }
+
+    private static RunReport play(String cluster, int reducers, int gigabytes) {
+        String text = "cluster: {" + cluster
+                + "}\njobs: [{name: hot, maps: 1, map_time: 100ms, reduce_time: 100ms, reducers: " + reducers
+                + ", shuffle: " + gigabytes + "GB}]";
+        RunReport report =
+                new Simulation(SettingsFile.parse(text, Scenario.class), Policy.FOREFLOW, Tuning.DEFAULT).run(1);
+        assertThat(report.succeeded()).isTrue();
+        return report;
+    }
+}
