@@ -1,6 +1,7 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.agent.scheduler.SchedulerSettings.Alone;
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
@@ -35,8 +36,8 @@ public final class Schedulers {
         }
         return ServiceLoader.load(Baselines.class)
                 .findFirst()
-                .orElseThrow(
-                        () -> new IllegalStateException("these settings need the lab's baselines on the class path"))
+                .orElseThrow(() -> new BadInputException(
+                        "'fixed_read_ahead' and 'alone: rehashing' need the lab, which only a checkout has"))
                 .wrap(settings, topology, host, actions, product);
     }
 }
