@@ -27,7 +27,6 @@
       <groupId>io.foreflow</groupId>
       <artifactId>foreflow-fixtures</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package io.foreflow.cli;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Names;
 import io.foreflow.controller.watch.ShuffleStory;
 import io.foreflow.eventlogs.MapStages;
 import io.foreflow.eventlogs.SparkHistory;
@@ -57,7 +58,7 @@ final class ExplainCommand implements Callable<Integer> {
         // A name comes from a job's own files, and must not steer the terminal.
         new JobAccount(stories, story -> nameOf(story, stages))
                 .lines(all)
-                .forEach(line -> System.out.println(line.replaceAll("\\p{Cc}", "?")));
+                .forEach(line -> System.out.println(Names.masked(line, '?')));
         return 0;
     }
 

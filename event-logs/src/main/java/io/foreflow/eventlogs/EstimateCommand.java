@@ -1,6 +1,7 @@
 package io.foreflow.eventlogs;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Names;
 import io.foreflow.eventlogs.Estimate.Named;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ public final class EstimateCommand implements Callable<Integer> {
         // Jobs choose their names, which must not steer the terminal.
         new Estimate(timed)
                 .lines()
-                .forEach(line -> command.commandLine().getOut().println(line.replaceAll("\\p{Cc}", " ")));
+                .forEach(line -> command.commandLine().getOut().println(Names.masked(line, ' ')));
         return 0;
     }
 }

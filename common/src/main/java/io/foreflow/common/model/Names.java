@@ -10,6 +10,15 @@ public final class Names {
 
     private Names() {}
 
+    /** With the mask in place of each control character, so that it cannot steer a terminal. */
+    public static String masked(String text, char mask) {
+        char[] letters = text.toCharArray();
+        for (int i = 0; i < letters.length; i++) {
+            letters[i] = Character.isISOControl(letters[i]) ? mask : letters[i];
+        }
+        return new String(letters);
+    }
+
     /** Escapes control characters, and ends a long name with a digest of the whole. Doing it again changes nothing. */
     public static String printable(String name) {
         if (name.length() <= LENGTH_MAX && name.chars().noneMatch(Character::isISOControl)) {

@@ -10,21 +10,6 @@ public interface Reports {
     /** The destination of a block whose reducer is not known yet. */
     int UNBOUND = 0xffff;
 
-    /** For a host that has no controller. */
-    Reports NONE = new Reports() {
-        @Override
-        public void announce(Transfers transfers) {}
-
-        @Override
-        public void bind(Destinations destinations) {}
-
-        @Override
-        public void ended(Endings endings) {}
-
-        @Override
-        public void observed(Observation observation) {}
-    };
-
     /** Batches are dense and numbered from 0 without gaps. Each is offered until it is acknowledged or has ended. */
     void announce(Transfers transfers);
 

@@ -21,15 +21,4 @@ public record ReceiverIo(
         History history,
         Safeguards safeguards,
         TopologySummary topology,
-        Function<ByteString, ExcerptCipher> ciphers) {
-
-    public ReceiverIo(
-            int controllers,
-            ControllerLinks wire,
-            RandomGenerator random,
-            History history,
-            Safeguards safeguards,
-            TopologySummary topology) {
-        this(controllers, wire, random, history, safeguards, topology, ExcerptCipher::new);
-    }
-}
+        Function<ByteString, ExcerptCipher> ciphers) {}

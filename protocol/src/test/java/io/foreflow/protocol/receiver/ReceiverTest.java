@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.feed.Seal;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.FeedFrame;
@@ -50,7 +51,14 @@ class ReceiverTest implements ControllerLinks {
     private final Receiver leaf = new SwitchReceiver(
             new NodeId(NodeId.Role.LEAF, 0),
             tables::add,
-            new ReceiverIo(3, this, new Random(1), history, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
+            new ReceiverIo(
+                    3,
+                    this,
+                    new Random(1),
+                    history,
+                    Safeguards.STANDARD,
+                    TopologySummary.getDefaultInstance(),
+                    ExcerptCipher::new),
             nowNanos);
     private long index;
 

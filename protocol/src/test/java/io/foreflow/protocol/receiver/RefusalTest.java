@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.common.history.History;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.protocol.Protocol;
+import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.protocol.transfers.Batches;
 import io.foreflow.wire.Advice;
@@ -32,7 +33,13 @@ class RefusalTest implements ControllerLinks, Guidance {
             0,
             this,
             new ReceiverIo(
-                    1, this, new Random(1), History.NONE, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
+                    1,
+                    this,
+                    new Random(1),
+                    History.NONE,
+                    Safeguards.STANDARD,
+                    TopologySummary.getDefaultInstance(),
+                    ExcerptCipher::new),
             0);
     private ToController lastNonce = ToController.getDefaultInstance();
     private final List<Observation> observations = new ArrayList<>();
@@ -101,7 +108,8 @@ class RefusalTest implements ControllerLinks, Guidance {
                         new Random(1),
                         History.NONE,
                         Safeguards.STANDARD,
-                        TopologySummary.getDefaultInstance()),
+                        TopologySummary.getDefaultInstance(),
+                        ExcerptCipher::new),
                 0);
         for (int replicas : List.of(1, 3)) {
             ofThree.received(

@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * How long before their requests predicted fetches were announced.
@@ -23,14 +22,6 @@ public record LeadTimes(List<Long> fetches, double totalNanos) {
             bucket++;
         }
         return bucket;
-    }
-
-    LeadTimes plus(LeadTimes other) {
-        return new LeadTimes(
-                IntStream.range(0, BUCKETS)
-                        .mapToObj(bucket -> fetches.get(bucket) + other.fetches.get(bucket))
-                        .toList(),
-                totalNanos + other.totalNanos);
     }
 
     /** The mean, and each range's share of the fetches, by their keys in a report. */

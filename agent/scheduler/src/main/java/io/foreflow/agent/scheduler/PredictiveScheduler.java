@@ -56,11 +56,6 @@ public final class PredictiveScheduler implements HostScheduler {
     private boolean ticking;
     private long tickedNanos;
 
-    public PredictiveScheduler(
-            SchedulerSettings settings, Topology topology, int host, Actions actions, Reports reports) {
-        this(settings, topology, host, actions, reports, History.NONE);
-    }
-
     /** The history hears of each large fetch, so that the predictions can be judged. */
     public PredictiveScheduler(
             SchedulerSettings settings,

@@ -1,7 +1,7 @@
 package io.foreflow.agent.scheduler;
 
 /**
- * What a scheduler has counted since it started. Add up the hosts' with {@link #plus} for a run's report.
+ * What a scheduler has counted since it started.
  *
  * @param largeBytes of large fetches that arrived
  * @param predictedBytes of those, the bytes whose size and both ends were announced before they arrived
@@ -22,22 +22,6 @@ public record SchedulerCounts(
         long holdMaxNanos,
         long deadlinesExpired) {
     public static final SchedulerCounts ZERO = new SchedulerCounts(0, 0, 0, 0, LeadTimes.NONE, 0, 0, 0);
-
-    public static SchedulerCounts ofMoves(long moves) {
-        return new SchedulerCounts(0, 0, 0, 0, LeadTimes.NONE, moves, 0, 0);
-    }
-
-    public SchedulerCounts plus(SchedulerCounts other) {
-        return new SchedulerCounts(
-                largeBytes + other.largeBytes,
-                predictedBytes + other.predictedBytes,
-                announcedBytes + other.announcedBytes,
-                unfetchedBytes + other.unfetchedBytes,
-                leads.plus(other.leads),
-                moves + other.moves,
-                Math.max(holdMaxNanos, other.holdMaxNanos),
-                deadlinesExpired + other.deadlinesExpired);
-    }
 
     public double predictedShare() {
         return largeBytes == 0 ? 0 : (double) predictedBytes / largeBytes;

@@ -3,6 +3,7 @@ package io.foreflow.agent.scheduler;
 import static io.foreflow.agent.scheduler.TestHost.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
@@ -43,12 +44,12 @@ public class CacheHost implements HostScheduler.Actions, Reports {
     public long readOnBytes;
 
     public CacheHost() {
-        this(SchedulerSettings.foreflow(TestHost.MEMORY));
+        this(TestHost.settings(true));
     }
 
     public CacheHost(SchedulerSettings settings) {
         Topology topology = Topology.uniform(1, 2, 1, new Rate(1250 * MB), new Rate(1), 1);
-        scheduler = new PredictiveScheduler(settings, topology, 0, this, this);
+        scheduler = new PredictiveScheduler(settings, topology, 0, this, this, History.NONE);
     }
 
     /** Files that the agent finds when it starts, and so does not read until a reducer of theirs is seen. */

@@ -49,7 +49,7 @@ class RandomHostsTest {
     @MethodSource("seeds")
     void everyFetchEndsInTimeAndWithinTheMemory(int seed) {
         random = new SplittableRandom(seed);
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(seed % 5 != 4));
+        host = new RunningHost(TestHost.settings(seed % 5 != 4));
         changeMemory();
         int disks = 1 + random.nextInt(3);
         for (int shuffle = random.nextInt(4); shuffle >= 0; shuffle--) {

@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
@@ -7,6 +8,7 @@ import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.settings.Size;
 import io.foreflow.lab.fixtures.ListedOutput;
 import io.foreflow.wire.Advice;
@@ -63,12 +65,13 @@ public final class TestHost implements HostScheduler.Actions, Reports {
     public long deliveredBytes;
 
     public TestHost() {
-        this(SchedulerSettings.foreflow(MEMORY).withReadAhead(false));
+        this(settings(false));
     }
 
     public TestHost(SchedulerSettings settings) {
         Rate link = new Rate(1250 * MB);
-        scheduler = new PredictiveScheduler(settings, Topology.uniform(2, 2, 2, link, link, 100), 0, this, this);
+        scheduler = new PredictiveScheduler(
+                settings, Topology.uniform(2, 2, 2, link, link, 100), 0, this, this, History.NONE);
     }
 
     public static IntToDoubleFunction disk(int knee, int collapsedMegabytes) {
@@ -222,5 +225,22 @@ public final class TestHost implements HostScheduler.Actions, Reports {
     @Override
     public void observed(Observation observation) {
         observations.add(observation);
+    }
+
+    public static SchedulerSettings settings(boolean readAhead) {
+        return parse("read_ahead: " + readAhead);
+    }
+
+    /** A first-come gate that is told the disks' knee. */
+    public static SchedulerSettings local(int knee) {
+        return parse("read_ahead: false, announce: nothing, alone: plain, streams_per_disk: " + knee);
+    }
+
+    public static SchedulerSettings localAdaptive(int knee) {
+        return parse("read_ahead: false, announce: nothing, alone: rehashing, streams_per_disk: " + knee);
+    }
+
+    private static SchedulerSettings parse(String keys) {
+        return SettingsFile.parse("{memory: " + MEMORY + ", " + keys + "}", SchedulerSettings.class);
     }
 }

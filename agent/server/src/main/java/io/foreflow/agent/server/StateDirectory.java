@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The little that outlives an agent's process: its admin token, the mode that an operator last set, and its accounts of shuffles. */
 public record StateDirectory(Path directory) {
@@ -37,29 +38,24 @@ public record StateDirectory(Path directory) {
         }
     }
 
-    /** It gives up soon, so that a hung disk does not keep the agent from starting. */
     public Optional<Mode> loadMode() {
-        Path file = directory.resolve("mode");
+        return load("mode", text -> (Mode) Scalars.parse(Mode.class, text));
+    }
+
+    Trial loadTrial() {
+        return load("trial", Trial::parse).orElse(Trial.ALL);
+    }
+
+    /** It gives up soon, so that a hung disk does not keep the agent from starting. */
+    private <T> Optional<T> load(String name, Function<String, T> parser) {
+        Path file = directory.resolve(name);
         try {
             return DiskAccess.within(
-                    1,
-                    () -> Files.exists(file)
-                            ? Optional.of((Mode) Scalars.parse(Mode.class, Files.readString(file)))
-                            : Optional.empty());
+                    1, () -> Files.exists(file) ? Optional.of(parser.apply(Files.readString(file))) : Optional.empty());
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot read " + file, e);
         } catch (IllegalArgumentException e) {
             throw new BadInputException(file + ": " + e.getMessage(), e);
-        }
-    }
-
-    /** It gives up as soon as {@link #loadMode} does. */
-    Trial loadTrial() {
-        Path file = directory.resolve("trial");
-        try {
-            return DiskAccess.within(1, () -> Files.exists(file) ? Trial.parse(Files.readString(file)) : Trial.ALL);
-        } catch (IOException e) {
-            throw BadInputException.ofFile("cannot read " + file, e);
         }
     }
 

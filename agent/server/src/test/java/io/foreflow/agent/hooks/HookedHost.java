@@ -11,14 +11,15 @@ import io.foreflow.agent.server.Cache;
 import io.foreflow.agent.session.FakeTimers;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.tables.Tables;
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
-import io.foreflow.common.settings.Size;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.hook.door.HookListener;
 import io.foreflow.hook.protocol.Orders;
+import io.foreflow.lab.fixtures.NoReports;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
@@ -82,7 +83,14 @@ final class HookedHost {
 
     private HostScheduler overheard(HostScheduler.Actions actions) {
         HostScheduler real = new PredictiveScheduler(
-                SchedulerSettings.local(new Size(1L << 40), 2).scaledDown(5000), TOPOLOGY, 0, actions, Reports.NONE);
+                SettingsFile.parse(
+                        "{memory: 219902325B, large_fetch: 200B, streams_per_disk: 2, announce: nothing, alone: plain, read_ahead: false}",
+                        SchedulerSettings.class),
+                TOPOLOGY,
+                0,
+                actions,
+                new NoReports(),
+                History.NONE);
         return (HostScheduler) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {HostScheduler.class}, (proxy, method, arguments) -> {
                     if (method.getReturnType() == void.class) {

@@ -8,15 +8,16 @@ import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.server.pagecache.PageCache;
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
-import io.foreflow.common.settings.Size;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.hook.protocol.OrderCodec;
 import io.foreflow.hook.protocol.Outbox;
 import io.foreflow.lab.fixtures.ListedOutput;
+import io.foreflow.lab.fixtures.NoReports;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,11 +34,14 @@ class SessionTest {
             new PageCache(new FakeTimers()),
             () -> {},
             actions -> new PredictiveScheduler(
-                    SchedulerSettings.local(new Size(1000), 2),
+                    SettingsFile.parse(
+                            "{memory: 1kB, streams_per_disk: 2, announce: nothing, alone: plain, read_ahead: false}",
+                            SchedulerSettings.class),
                     Topology.uniform(1, 2, 1, new Rate(1000), new Rate(1000), 1),
                     0,
                     actions,
-                    Reports.NONE),
+                    new NoReports(),
+                    History.NONE),
             observer -> Adapters.open(new FrameworkSettings(Framework.SPARK, List.of(), List.of()), timers, observer));
 
     private int steerings;

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.TextFormat;
 import io.foreflow.common.Json;
+import io.foreflow.common.model.Names;
 import io.foreflow.controller.jobs.SourceFailure.Cause;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.wire.Forgetting;
@@ -241,10 +242,7 @@ final class JobSource {
 
     /** Users choose these, so they are bounded, and cannot steer a terminal. */
     static String printable(String text) {
-        return text.codePoints()
-                .limit(TEXT_MAX_CHARACTERS)
-                .map(letter -> Character.isISOControl(letter) ? ' ' : letter)
-                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
-                .toString();
+        int kept = Math.min(TEXT_MAX_CHARACTERS, text.codePointCount(0, text.length()));
+        return Names.masked(text.substring(0, text.offsetByCodePoints(0, kept)), ' ');
     }
 }

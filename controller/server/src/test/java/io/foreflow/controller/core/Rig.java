@@ -11,6 +11,7 @@ import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.raft.ReplicaStatus;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.receiver.AgentReceiver;
 import io.foreflow.protocol.receiver.ControllerLinks;
 import io.foreflow.protocol.receiver.ReceiverIo;
@@ -48,7 +49,10 @@ final class Rig implements ReplicatedLog {
 
         Agent(int host, TopologySummary summary) {
             receiver = new AgentReceiver(
-                    host, this, new ReceiverIo(1, this, random, History.NONE, Safeguards.STANDARD, summary), nowNanos);
+                    host,
+                    this,
+                    new ReceiverIo(1, this, random, History.NONE, Safeguards.STANDARD, summary, ExcerptCipher::new),
+                    nowNanos);
             peer = controller.shards().get(0).accept(this, nowNanos);
             receiver.connected(0, nowNanos);
         }

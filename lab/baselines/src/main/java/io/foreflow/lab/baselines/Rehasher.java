@@ -79,7 +79,7 @@ final class Rehasher extends SchedulerWrapper {
 
     @Override
     public SchedulerCounts counts() {
-        return super.counts().plus(SchedulerCounts.ofMoves(flows.moves()));
+        return CountSums.sum(super.counts(), CountSums.ofMoves(flows.moves()));
     }
 
     private void watch(Fetch fetch, long startNanos) {

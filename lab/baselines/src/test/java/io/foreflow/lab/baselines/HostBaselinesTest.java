@@ -13,10 +13,10 @@ import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Size;
 import io.foreflow.lab.fixtures.ListedOutput;
+import io.foreflow.lab.fixtures.NoReports;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,7 +34,7 @@ class HostBaselinesTest implements HostScheduler.Actions {
     @Test
     void fixedReadAheadReadsOnFromAMissAndEvictsTheLeastRecentlyUsed() {
         // Reads of 4 MB, and memory for two of them.
-        HostScheduler scheduler = create(SchedulerSettings.localReadAhead(new Size(256 * 4 * MB), 4));
+        HostScheduler scheduler = create(Presets.localReadAhead(new Size(256 * 4 * MB), 4));
         MapOutput output = new ListedOutput(Shuffle.of("job", 0), 0, 0, 100, partition -> MB);
 
         for (int partition : new int[] {10, 20, 11, 30}) {
@@ -57,7 +57,7 @@ class HostBaselinesTest implements HostScheduler.Actions {
 
     @Test
     void onlyAFetchThatTheNetworkHoldsFarBelowTheOthersIsRehashed() {
-        HostScheduler scheduler = create(SchedulerSettings.localAdaptive(new Size(MB), 4));
+        HostScheduler scheduler = create(Presets.localAdaptive(new Size(MB), 4));
         List<Fetch> fetches = IntStream.range(0, 2)
                 .mapToObj(disk -> new ListedOutput(Shuffle.of("job", 0), disk, disk, 1, partition -> 10_000 * MB))
                 .map(output -> new Fetch(new Block(output, 0, 1), OTHER_RACK))
@@ -79,7 +79,7 @@ class HostBaselinesTest implements HostScheduler.Actions {
     private HostScheduler create(SchedulerSettings settings) {
         Rate link = new Rate(1250 * MB);
         return Schedulers.create(
-                settings, Topology.uniform(2, 1, 2, link, link, 10), 0, this, Reports.NONE, History.NONE);
+                settings, Topology.uniform(2, 1, 2, link, link, 10), 0, this, new NoReports(), History.NONE);
     }
 
     @Override

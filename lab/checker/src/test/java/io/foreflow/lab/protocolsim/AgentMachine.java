@@ -7,11 +7,12 @@ import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Guidance;
-import io.foreflow.common.settings.Size;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.lab.emulator.tunnel.Deferred;
 import io.foreflow.lab.emulator.tunnel.Packet;
 import io.foreflow.lab.emulator.tunnel.Tunnel;
@@ -33,7 +34,7 @@ final class AgentMachine extends ReceiverNode implements Guidance, HostScheduler
 
     /** Blocks of a few chunks count as large. */
     private static final SchedulerSettings SETTINGS =
-            SchedulerSettings.foreflow(Size.parse("200MB")).scaledDown(500);
+            SettingsFile.parse("{memory: 400kB, large_fetch: 2kB}", SchedulerSettings.class);
 
     Tunnel tunnel;
 
@@ -49,7 +50,7 @@ final class AgentMachine extends ReceiverNode implements Guidance, HostScheduler
     @Override
     Receiver newReceiver(ReceiverIo surroundings) {
         session = new AgentReceiver(id.index(), this, surroundings, time.now());
-        scheduler = new PredictiveScheduler(SETTINGS, World.TOPOLOGY, id.index(), this, session);
+        scheduler = new PredictiveScheduler(SETTINGS, World.TOPOLOGY, id.index(), this, session, History.NONE);
         tunnel = new Tunnel(
                 id.index(),
                 CHUNK_BYTES,

@@ -6,6 +6,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.client.Routes;
+import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.receiver.ControllerLinks;
 import io.foreflow.protocol.receiver.Receiver;
 import io.foreflow.protocol.receiver.ReceiverIo;
@@ -56,7 +57,8 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
                 new Random(time.random.nextLong()),
                 history,
                 world.sabotage.safeguards(),
-                summary()));
+                summary(),
+                ExcerptCipher::new));
         loop.execute(this::tick);
         loop.every(100 * MS, this::connect);
     }

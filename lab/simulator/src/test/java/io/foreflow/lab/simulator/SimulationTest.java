@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.lab.baselines.Presets;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.Scenario;
@@ -230,8 +231,9 @@ class SimulationTest {
     void readingAheadCostsNothingWhereItSavesNoSeeks(String memory, long readAheadMaxBytes, String disk) {
         String night = SMALL_BLOCKS.formatted(memory, disk);
         Tuning off = new Tuning(
-                Tuning.DEFAULT.controllerLatency(), Tuning.DEFAULT.planner(), size -> SchedulerSettings.foreflow(size)
-                        .withReadAhead(false));
+                Tuning.DEFAULT.controllerLatency(),
+                Tuning.DEFAULT.planner(),
+                size -> SettingsFile.parse("{read_ahead: false, memory: " + size + "}", SchedulerSettings.class));
         RunReport report = run(night, Policy.FOREFLOW);
 
         assertThat(report.counts().get("read_ahead_bytes").longValue()).isLessThan(readAheadMaxBytes);
@@ -268,7 +270,7 @@ class SimulationTest {
                      reduce_hosts: [1]}
                 """.formatted(fetcher, jobs));
         Tuning oneStream = new Tuning(
-                Tuning.DEFAULT.controllerLatency(), Tuning.DEFAULT.planner(), size -> SchedulerSettings.local(size, 1));
+                Tuning.DEFAULT.controllerLatency(), Tuning.DEFAULT.planner(), size -> Presets.local(size, 1));
 
         RunReport report = new Simulation(night, policy, oneStream).run(1);
 

@@ -1,6 +1,7 @@
 package io.foreflow.lab.traces;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Names;
 import io.foreflow.common.settings.Share;
 import io.foreflow.eventlogs.SparkApplication;
 import io.foreflow.eventlogs.SparkHistory;
@@ -56,9 +57,7 @@ final class SparkLogs {
         Map<String, Integer> repeats = new HashMap<>();
         Set<String> titles = new HashSet<>();
         for (SparkApplication application : applications) {
-            String title = application
-                    .name()
-                    .replaceAll("\\p{Cc}", " ")
+            String title = Names.masked(application.name(), ' ')
                     .replaceFirst("(?s)^(.{" + TITLE_MAX_CHARACTERS + "}).+", "$1");
             String unique = title;
             while (!titles.add(unique)) {

@@ -1,6 +1,7 @@
 package io.foreflow.lab.traces;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Names;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.lab.scenario.Observed;
 import io.foreflow.lab.scenario.Scenario;
@@ -105,7 +106,7 @@ record TracedNight(
                                 Stream.of(summary()),
                                 warnings.stream().map(warning -> "Warning: " + warning))
                         .flatMap(lines -> lines)
-                        .map(line -> "# " + line.replaceAll("\\p{Cc}", " ") + "\n")
+                        .map(line -> "# " + Names.masked(line, ' ') + "\n")
                         .collect(Collectors.joining())
                 + hardware
                 + SettingsWriter.toYaml(rest);

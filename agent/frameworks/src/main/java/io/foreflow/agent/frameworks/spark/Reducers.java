@@ -99,12 +99,11 @@ final class Reducers {
         }
     }
 
-    /** A task elsewhere has asked this host for its range, or perhaps for only a piece if it is not known to be {@code whole}. */
-    void served(int shuffle, Range range, boolean whole, long nowNanos) {
-        served("", shuffle, range, whole, nowNanos);
-    }
-
-    /** The same for one pod's executor, if that is not empty. The task may then be in another pod of this host. */
+    /**
+     * A task elsewhere has asked this host for its range, or perhaps for only a piece if it is not known to be {@code whole}.
+     *
+     * @param pod whose executor was asked, or empty. The task may then be in another pod of this host
+     */
     void served(String pod, int shuffle, Range range, boolean whole, long nowNanos) {
         callsRead = true;
         runsInPods = !pod.isEmpty();

@@ -145,7 +145,7 @@ class AdaptiveStageTest implements Reducers.Sink {
         reducers.logged(new TaskLine.NeedsShuffle(0), nowNanos);
         for (int partition : new int[] {0, 2, 3}) {
             nowNanos += 1_000_000_000;
-            reducers.served(0, new Range(partition, partition + 1), true, nowNanos);
+            reducers.served("", 0, new Range(partition, partition + 1), true, nowNanos);
         }
         assertThat(predicted).containsExactly(new Read(0, new Range(1, 2)));
 
@@ -242,11 +242,12 @@ class AdaptiveStageTest implements Reducers.Sink {
                 } else {
                     // Its first call often names only the end of one map's blocks.
                     reducers.served(
+                            "",
                             shuffle,
                             new Range(random.nextInt(range.first(), range.end()), range.end()),
                             false,
                             nowNanos);
-                    reducers.served(shuffle, range, true, nowNanos);
+                    reducers.served("", shuffle, range, true, nowNanos);
                 }
             }
         }

@@ -66,10 +66,10 @@ class ReducersTest {
     @Test
     void doesNotGiveAShuffleThatOtherHostsGoOnReadingToAnotherJobsNewStage() {
         reducers.written(0, new ListedOutput(Shuffle.of("app", 0), 0, 0, 100, partition -> 1000));
-        reducers.served(0, new TaskRanges.Range(60, 61), true, nowNanos);
+        reducers.served("", 0, new TaskRanges.Range(60, 61), true, nowNanos);
         nowNanos += SECOND;
         running(1, "7.0");
-        reducers.served(0, new TaskRanges.Range(61, 62), true, nowNanos);
+        reducers.served("", 0, new TaskRanges.Range(61, 62), true, nowNanos);
         assertThat(heard).isEmpty();
     }
 
@@ -104,7 +104,7 @@ class ReducersTest {
     void stopsBelievingTheLogWhenPartitionsAreCoalesced() {
         running(1, "1.0");
         needs(0);
-        reducers.served(0, new TaskRanges.Range(22, 44), true, nowNanos);
+        reducers.served("", 0, new TaskRanges.Range(22, 44), true, nowNanos);
         running(2, "1.0");
         nowNanos += 3 * SECOND;
         running(3, "2.0");
@@ -125,7 +125,7 @@ class ReducersTest {
         running(4, "1.0");
         running(5, "1.0");
         needs(0);
-        reducers.served(0, new TaskRanges.Range(4, 5), true, nowNanos);
+        reducers.served("", 0, new TaskRanges.Range(4, 5), true, nowNanos);
         log.line("INFO Executor: Finished task 4.0 in stage 1.0 (TID 104)", false);
         running(9, "1.0");
         assertThat(heard).containsExactly("0:4-5", "0:5-6");

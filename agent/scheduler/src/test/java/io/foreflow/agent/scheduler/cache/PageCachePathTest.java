@@ -58,7 +58,7 @@ class PageCachePathTest {
 
     @Test
     void aConnectionThatKeepsOneDiskBusyStillFetchesFromAnIdleOne() {
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(false));
+        host = new RunningHost(TestHost.settings(false));
         MapOutput busy = host.write(0, 0, 8000, at -> 20_000);
         Reader reader = host.new Reader(FAST);
         for (int at = 0; at < 8000; at++) {
@@ -103,7 +103,7 @@ class PageCachePathTest {
     @ParameterizedTest
     @CsvSource({"16, 8, true", "6, 20, true", "24, 5, true", "16, 8, false", "24, 5, false", "40, 0, false"})
     void slowReadersOfLongBlocksKeepNoOtherJobFromTheDisk(int readers, long megabytesPerSecond, boolean readsAhead) {
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(readsAhead));
+        host = new RunningHost(TestHost.settings(readsAhead));
         MapOutput output = host.write(0, 0, readers, at -> 1000 * MB);
         for (int partition = 0; partition < readers; partition++) {
             host.new Reader(megabytesPerSecond * MB).ask(output, partition);
@@ -118,7 +118,7 @@ class PageCachePathTest {
     @ParameterizedTest
     @CsvSource({"true, false", "false, false", "true, true"})
     void aFewStoppedReadersAmongBriskOnesKeepNoOtherJobFromTheDisk(boolean readsAhead, boolean isHadoop) {
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(readsAhead));
+        host = new RunningHost(TestHost.settings(readsAhead));
         MapOutput output = host.write(0, 0, 8, at -> 4000 * MB);
         for (int partition = 0; partition < 8; partition++) {
             host.new Reader(partition < 3 ? 0 : FAST).ask(output, partition);
@@ -152,7 +152,7 @@ class PageCachePathTest {
 
     @Test
     void slowReadersAreAllServedAtTheirOwnPace() {
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(false));
+        host = new RunningHost(TestHost.settings(false));
         expectSlowReadersToEndIn(60);
     }
 
@@ -166,7 +166,7 @@ class PageCachePathTest {
     @Test
     @ExpectedToFail(value = "a fetch that was let in cannot be held again", withExceptions = AssertionError.class)
     void slowReadersThatAllSpeedUpKeepToTheDisksLimit() {
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(false));
+        host = new RunningHost(TestHost.settings(false));
         MapOutput output = host.write(0, 0, 24, at -> 1000 * MB);
         List<Reader> readers = IntStream.range(0, 24)
                 .mapToObj(unused -> host.new Reader(5 * MB))
@@ -232,7 +232,7 @@ class PageCachePathTest {
 
     @Test
     void aSpinningDiskThatSeemedFastWhileItsFilesWereCachedIsFoundOut() {
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(false));
+        host = new RunningHost(TestHost.settings(false));
         MapOutput output = host.write(0, 0, 400, at -> 30 * MB);
         host.disks.of(0).cached = true;
         IntStream.range(0, 200).forEach(partition -> host.new Reader(FAST).ask(output, partition));
@@ -337,7 +337,7 @@ class PageCachePathTest {
 
     /** A limit of 0 is learnt. */
     private static RunningHost hostWith(boolean readsAhead, int limit) {
-        SchedulerSettings usual = SchedulerSettings.foreflow(TestHost.MEMORY);
+        SchedulerSettings usual = TestHost.settings(true);
         return new RunningHost(new SchedulerSettings(
                 usual.memory(),
                 new Size(MB),

@@ -7,7 +7,6 @@ import io.foreflow.agent.scheduler.CacheHost;
 import io.foreflow.agent.scheduler.Connection;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.Load;
-import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.scheduler.TestHost;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
@@ -162,7 +161,7 @@ class FetchesTest {
 
     @Test
     void anOverdueFetchKeepsNoOtherFromAnIdleDiskAndGoesAsSoonAsItsOwnHasAPlace() {
-        host = new CacheHost(SchedulerSettings.localAdaptive(TestHost.MEMORY, 1));
+        host = new CacheHost(TestHost.localAdaptive(1));
         MapOutput busy = host.find(0, 1, 9, 100 * MB).get(0);
         MapOutput idle = host.write(new ListedOutput(Shuffle.of("job", 1), 0, 1, 9, p -> 100 * MB));
         Fetch inTheWay = host.request(busy, 0);

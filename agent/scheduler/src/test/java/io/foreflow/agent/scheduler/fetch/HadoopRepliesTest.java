@@ -98,7 +98,7 @@ class HadoopRepliesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noReplyIsHeldUntilItsReducerWouldTimeOut(boolean readAhead) {
-        host = new RunningHost(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(readAhead));
+        host = new RunningHost(TestHost.settings(readAhead));
         host.disks.of(0).hung = true;
         List<MapOutput> outputs = write(0);
         List<Pull> firsts = IntStream.range(0, 10)
@@ -114,7 +114,7 @@ class HadoopRepliesTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void noDiskGetsMoreStreamsThanALimitThatWasSet(int limit) {
-        host = new RunningHost(SchedulerSettings.local(TestHost.MEMORY, limit));
+        host = new RunningHost(TestHost.local(limit));
         host.disks.of(1).bytesPerSecond = 15 * MB;
         List<MapOutput> outputs = write(0);
         IntStream.range(0, 30).forEach(at -> ask(host.new Reader(FAST), outputs.subList(at % 2, 3), at));
@@ -128,7 +128,7 @@ class HadoopRepliesTest {
 
     @Test
     void aLimitThatWasSetHoldsPastTheDeadline() {
-        host = new RunningHost(SchedulerSettings.local(TestHost.MEMORY, 1));
+        host = new RunningHost(TestHost.local(1));
         host.disks.of(0).hung = true;
         List<MapOutput> outputs = write(0);
         List<Pull> firsts = IntStream.range(0, 10)

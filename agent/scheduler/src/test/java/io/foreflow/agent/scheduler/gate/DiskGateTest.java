@@ -1,11 +1,9 @@
 package io.foreflow.agent.scheduler.gate;
 
 import static io.foreflow.agent.scheduler.TestHost.MB;
-import static io.foreflow.agent.scheduler.TestHost.MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.scheduler.CacheHost;
-import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.scheduler.TestHost;
 import io.foreflow.agent.scheduler.TestHost.Pull;
 import io.foreflow.common.model.MapOutput;
@@ -23,7 +21,7 @@ class DiskGateTest {
 
     @Test
     void theLocalBaselineFillsTheKneeInOrderOfArrival() {
-        TestHost local = new TestHost(SchedulerSettings.local(MEMORY, 4));
+        TestHost local = new TestHost(TestHost.local(4));
         List<Pull> large = backlog(local, local.write(0, 30 * MB), 6);
         Pull small = local.request(local.write(1, 2 * MB), 0);
         assertThat(local.running).containsExactlyElementsOf(large.subList(0, 4));
@@ -183,7 +181,7 @@ class DiskGateTest {
 
     @Test
     void readersThatPauseForTwoSecondsKeepASetLimitAndThoseThatStopGiveWay() {
-        TestHost local = new TestHost(SchedulerSettings.local(MEMORY, 2));
+        TestHost local = new TestHost(TestHost.local(2));
         List<Pull> pulls = IntStream.range(0, 6)
                 .mapToObj(shuffle -> local.request(local.write(shuffle, 2000 * MB), 0))
                 .toList();
@@ -339,7 +337,7 @@ class DiskGateTest {
 
     @Test
     void aloneAHostServesItsSmallestShuffleFirst() {
-        TestHost alone = new TestHost(SchedulerSettings.localAdaptive(MEMORY, 4));
+        TestHost alone = new TestHost(TestHost.localAdaptive(4));
         backlog(alone, alone.write(0, 30 * MB), 40);
         Pull small = alone.request(alone.write(1, 10 * MB), 0);
         alone.run(0.3);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.scheduler.SchedulerCounts;
 import io.foreflow.common.Json;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.lab.baselines.CountSums;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ public final class AgentCounts {
 
     public SchedulerCounts total() {
         agents.stream().map(this::ask).toList().forEach(CompletableFuture::join);
-        return byLife.values().stream().reduce(SchedulerCounts.ZERO, SchedulerCounts::plus);
+        return byLife.values().stream().reduce(SchedulerCounts.ZERO, CountSums::sum);
     }
 
     private CompletableFuture<Void> ask(Node agent) {
@@ -50,7 +51,7 @@ public final class AgentCounts {
         if (status.has("counts")) {
             byLife.put(life, Json.MAPPER.convertValue(status.get("counts"), SchedulerCounts.class));
         } else if (status.has("moves")) {
-            byLife.put(life, SchedulerCounts.ofMoves(status.get("moves").asLong()));
+            byLife.put(life, CountSums.ofMoves(status.get("moves").asLong()));
         }
     }
 }

@@ -8,6 +8,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.lab.baselines.Presets;
 import io.foreflow.lab.emulator.disk.DiskConfig;
 import io.foreflow.lab.emulator.forwarder.ForwarderConfig;
 import io.foreflow.lab.emulator.host.HardwareConfig;
@@ -226,7 +227,7 @@ public final class Blueprint {
         settings.put("host", host);
         settings.put("hook", layout.hooks(host));
         settings.put("framework", framework(host));
-        settings.put("scheduler", scheduler().scaledDown(scale));
+        settings.put("scheduler", Presets.scaledDown(scheduler(), scale));
         settings.put("controllers", controllersFrom(id, "listen"));
         settings.put("relay", relay(id));
         settings.put("cache", local(host, "cache"));
@@ -239,10 +240,10 @@ public final class Blueprint {
         return switch (policy) {
             case FOREFLOW -> layout.changes().scheduler(SchedulerSettings.class, memory);
             case LOCAL_READAHEAD ->
-                SchedulerSettings.localReadAhead(memory, hardware.disk().knee());
+                Presets.localReadAhead(memory, hardware.disk().knee());
             case LOCAL_ADAPTIVE ->
-                SchedulerSettings.localSmallestFirst(memory, hardware.disk().knee());
-            default -> SchedulerSettings.local(memory, hardware.disk().knee());
+                Presets.localSmallestFirst(memory, hardware.disk().knee());
+            default -> Presets.local(memory, hardware.disk().knee());
         };
     }
 

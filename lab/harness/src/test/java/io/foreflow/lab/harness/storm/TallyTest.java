@@ -6,6 +6,7 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.lab.emulator.switches.RuleTable;
+import io.foreflow.lab.fixtures.NoReports;
 import io.foreflow.protocol.transfers.BatchWriter;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
@@ -21,7 +22,7 @@ class TallyTest {
 
     private final RuleTable table = new RuleTable(4000, 4);
     private final LiveTransfers transfers =
-            new LiveTransfers(Reports.NONE, (destination, label) -> table.lookUp(1, label) != RuleTable.MISS);
+            new LiveTransfers(new NoReports(), (destination, label) -> table.lookUp(1, label) != RuleTable.MISS);
     private final Storm.Output output = threeTransfers();
     private final StormShare wave = new StormShare(List.of(output), transfers);
 

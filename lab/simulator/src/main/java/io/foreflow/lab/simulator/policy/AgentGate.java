@@ -11,6 +11,7 @@ import io.foreflow.agent.scheduler.scans.ScanMemory;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
+import io.foreflow.lab.baselines.CountSums;
 import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.clock.DeferredStep;
 import io.foreflow.lab.simulator.clock.DelayLine;
@@ -117,7 +118,7 @@ final class AgentGate implements Gate {
     }
 
     SchedulerCounts counts() {
-        return earlierCounts.plus(scheduler.counts());
+        return CountSums.sum(earlierCounts, scheduler.counts());
     }
 
     @Override

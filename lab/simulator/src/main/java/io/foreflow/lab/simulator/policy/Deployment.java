@@ -9,6 +9,9 @@ import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.jobs.RunLog;
+import io.foreflow.lab.baselines.CountSums;
+import io.foreflow.lab.baselines.Presets;
+import io.foreflow.lab.fixtures.NoReports;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.scenario.Effect;
@@ -55,13 +58,13 @@ public final class Deployment {
         gates = switch (policy) {
             case STOCK ->
                 everywhere(fetch -> racks.ofHost(fetch.output().host()).start(fetch));
-            case LOCAL -> alone(SchedulerSettings.local(memory, knee));
-            case LOCAL_READAHEAD -> alone(SchedulerSettings.localReadAhead(memory, knee));
-            case LOCAL_ADAPTIVE -> alone(SchedulerSettings.localAdaptive(memory, knee));
+            case LOCAL -> alone(Presets.local(memory, knee));
+            case LOCAL_READAHEAD -> alone(Presets.localReadAhead(memory, knee));
+            case LOCAL_ADAPTIVE -> alone(Presets.localAdaptive(memory, knee));
             case VARYS -> everywhere(new Varys(clock, racks, workload.jobs().size()).gate());
             case HEDERA -> {
                 controller = new HederaPoller(clock, racks);
-                yield alone(SchedulerSettings.local(memory, knee));
+                yield alone(Presets.local(memory, knee));
             }
             case FOREFLOW -> {
                 boolean faults =
@@ -115,7 +118,7 @@ public final class Deployment {
     }
 
     private SchedulerCounts counts() {
-        return agents.stream().map(AgentGate::counts).reduce(SchedulerCounts.ZERO, SchedulerCounts::plus);
+        return agents.stream().map(AgentGate::counts).reduce(SchedulerCounts.ZERO, CountSums::sum);
     }
 
     private List<Gate> everywhere(Gate gate) {
@@ -123,7 +126,7 @@ public final class Deployment {
     }
 
     private List<AgentGate> alone(SchedulerSettings settings) {
-        return agents(settings, host -> Reports.NONE);
+        return agents(settings, host -> new NoReports());
     }
 
     private List<AgentGate> agents(SchedulerSettings settings, IntFunction<Reports> reports) {

@@ -3,6 +3,7 @@ package io.foreflow.lab.simulator.policy;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.lab.baselines.Presets;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -13,6 +14,5 @@ import java.util.function.Function;
  * @param scheduler from the memory that the scenario allows an agent
  */
 public record Tuning(Duration controllerLatency, PlannerSettings planner, Function<Size, SchedulerSettings> scheduler) {
-    public static final Tuning DEFAULT =
-            new Tuning(Duration.ofMillis(10), PlannerSettings.DEFAULT, SchedulerSettings::foreflow);
+    public static final Tuning DEFAULT = new Tuning(Duration.ofMillis(10), PlannerSettings.DEFAULT, Presets::foreflow);
 }
