@@ -148,7 +148,7 @@ public final class Authority {
     }
 
     /**
-     * Those of these nodes that look new, but that commit 9b87c53a may have shut out. It listed only serial numbers, which
+     * Those of these nodes that look new, but that release 0.1.2 may have shut out. It listed only serial numbers, which
      * name nobody once their certificates are gone. Sign none of them before {@link #nameEarlierShutOuts}.
      */
     public List<NodeId> findDoubtful(List<NodeId> nodes) throws IOException {

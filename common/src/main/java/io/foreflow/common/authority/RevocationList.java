@@ -19,7 +19,7 @@ import org.bouncycastle.operator.ContentSigner;
 /**
  * The list of {@link ShutOuts} as the authority writes it.
  *
- * @param nameless those that may have no shut-out by name with them, as commit 9b87c53a wrote them. Their entries give no
+ * @param nameless those that may have no shut-out by name with them, as release 0.1.2 wrote them. Their entries give no
  *     reason, and all others do
  */
 record RevocationList(Set<BigInteger> serials, Set<BigInteger> nameless) {

@@ -57,31 +57,28 @@ public final class StatusServer implements AutoCloseable {
 
     /** The state must not change after it is returned, because it is written out on another thread. */
     public StatusServer json(String path, Executor owner, Supplier<Object> state) {
-        routes.put(path, new Route(false, false, query -> CompletableFuture.supplyAsync(state, owner)
+        return add(path, new Route(false, false, query -> CompletableFuture.supplyAsync(state, owner)
                 .thenApplyAsync(Reply::json, loop)));
-        return this;
     }
 
     public StatusServer get(String path, Executor owner, Function<Map<String, String>, Reply> handler) {
-        return add(path, false, owner, handler);
+        return add(path, new Route(false, false, on(owner, handler)));
     }
 
     /** A {@link #get} that answers when it is done, however long that takes. */
     public StatusServer slowGet(String path, Executor owner, Function<Map<String, String>, Reply> handler) {
-        routes.put(path, new Route(false, true, on(owner, handler)));
-        return this;
+        return add(path, new Route(false, true, on(owner, handler)));
     }
 
     /** A POST that changes state. It takes an operator's certificate or, without TLS, the node's admin token. */
     public StatusServer action(String path, Executor owner, Function<Map<String, String>, Reply> handler) {
-        return add(path, true, owner, handler);
+        return add(path, new Route(true, false, on(owner, handler)));
     }
 
     /** An {@link #action} that answers when it is done, however long that takes. The handler must not block. */
     public StatusServer slowAction(String path, Function<Map<String, String>, CompletableFuture<Reply>> handler) {
-        routes.put(path, new Route(true, true, query -> CompletableFuture.completedFuture(query)
+        return add(path, new Route(true, true, query -> CompletableFuture.completedFuture(query)
                 .thenCompose(handler)));
-        return this;
     }
 
     /** Starts serving if there is an address, and blocks until it is bound. */
@@ -125,9 +122,8 @@ public final class StatusServer implements AutoCloseable {
                         CloseOnError.INSTANCE);
     }
 
-    private StatusServer add(
-            String path, boolean changesState, Executor owner, Function<Map<String, String>, Reply> handler) {
-        routes.put(path, new Route(changesState, false, on(owner, handler)));
+    private StatusServer add(String path, Route route) {
+        routes.put(path, route);
         return this;
     }
 

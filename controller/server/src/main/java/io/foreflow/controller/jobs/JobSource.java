@@ -8,12 +8,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.google.protobuf.TextFormat;
 import io.foreflow.common.Json;
 import io.foreflow.common.model.Names;
 import io.foreflow.controller.jobs.SourceFailure.Cause;
 import io.foreflow.controller.planner.jobs.Foresight;
-import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
@@ -25,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,15 +35,6 @@ final class JobSource {
     private static final long LISTINGS_PER_FULL_ONE = Duration.ofMinutes(5).dividedBy(Foresight.LISTING_PERIOD);
 
     private static final Set<String> SPARK_LIVE_STATES = Set.of("WAITING", "RUNNING", "UNKNOWN");
-
-    /** A leader prints a later release's fields by number. Any other unknown field is still an error. */
-    private static final Pattern NUMBERED = Pattern.compile("(?m)^( *)\\d+(:? \\{$(?s:.*?)^\\1\\}|: .*)");
-
-    private static final Pattern FAILURE_REPORTED =
-            Pattern.compile("(?m)^  " + JobRun.FAILURE_REPORTED_FIELD_NUMBER + ":");
-
-    private static final Pattern ALSO_START =
-            Pattern.compile("(?m)^  " + Forgetting.ALSO_START_MILLIS_FIELD_NUMBER + ":(?= \\d+$)");
 
     /** YARN says about 2 kB of each application, which as a whole tree would take a gigabyte for a large night. */
     private static final Set<String> USED_FIELDS =
@@ -88,15 +76,7 @@ final class JobSource {
 
     /** Blocks. */
     RunLogChange saved() throws IOException {
-        String named = FAILURE_REPORTED
-                .matcher(new String(reader.read(url), StandardCharsets.UTF_8))
-                .replaceAll("  failure_reported:");
-        named = ALSO_START.matcher(named).replaceAll("  also_start_millis:");
-        try {
-            return TextFormat.parse(NUMBERED.matcher(named).replaceAll(""), RunLogChange.class);
-        } catch (TextFormat.ParseException e) {
-            throw new SourceException(Cause.FORMAT, "it is not a saved /api/runs.txt (" + e.getMessage() + ")");
-        }
+        return SavedRuns.parse(new String(reader.read(url), StandardCharsets.UTF_8));
     }
 
     /**
