@@ -8,7 +8,6 @@ import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.agent.scheduler.RunningHost;
 import io.foreflow.agent.scheduler.RunningHost.Pull;
 import io.foreflow.agent.scheduler.RunningHost.Reader;
-import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.scheduler.TestHost;
 import io.foreflow.common.model.MapOutput;
 import java.util.ArrayList;
@@ -52,7 +51,7 @@ class SwampedDiskTest {
 
     @Test
     void fetchesAtTheBackOfACrowdedConnectionKeepToASetLimit() {
-        host = new RunningHost(SchedulerSettings.local(TestHost.MEMORY, 1));
+        host = new RunningHost(TestHost.local(1));
         ask(1, 1, 20_000 * MB);
         ask(1, 40, 50 * MB);
 
