@@ -5,6 +5,7 @@
   <property name="hive.tez.java.opts" value="-Xmx384m ${lab.opens}"/>
   <property name="hive.exec.scratchdir" value="${lab.home}/scratch"/>
   <property name="hive.exec.local.scratchdir" value="${lab.home}/local"/>
+  <property name="hive.query.results.cache.directory" value="${lab.home}/results"/>
   <property name="hive.user.install.directory" value="${lab.home}"/>
   <property name="hive.metastore.warehouse.dir" value="${lab.home}/warehouse"/>
   <property name="hive.metastore.schema.verification" value="false"/>
