@@ -107,13 +107,16 @@ done
 java=$(command -v "${JAVA_HOME:+$JAVA_HOME/bin/}java") && "$release/foreflow" --version >/dev/null ||
     fail "Foreflow needs Java 17 or newer, on PATH or at JAVA_HOME"
 java_home=$(dirname -- "$(dirname -- "$java")")
+[ -z "$controller" ] || "$release/foreflow" controller --check --config "$controller/controller.yaml"
 if [ -n "$agent" ]; then
+    "$release/foreflow" agent --check --config "$agent/agent.yaml"
     conf=$(sed -n "s/^framework_conf: *[\"']\{0,1\}\([^\"'#]*[^\"'#[:space:]]\).*/\1/p" "$agent/agent.yaml")
     [ -z "$hook" ] || [ -d "$conf" ] || fail "framework_conf, '$conf', is no directory here; mend agent.yaml, or give --no-hook"
     [ -z "$hook" ] || ! grep -Eqs '^\s*spark\.master[ =:	]+yarn' "$conf/spark-defaults.conf" ||
         fail "on YARN, give framework_conf Hadoop's directory, or give --no-hook"
     [ -n "$user" ] || user=$(for pid in $(find_servers); do stat -c %U "/proc/$pid"; done | sort -u)
-    [ -n "$user" ] && id "$user" >/dev/null 2>&1 || fail "cannot tell who owns the shuffle files; give --user"
+    [ -n "$user" ] || fail "cannot tell who owns the shuffle files; give --user"
+    id "$user" >/dev/null 2>&1 || fail "there is no user '$user'; name the owner of the shuffle files with --user"
 fi
 
 copy_release

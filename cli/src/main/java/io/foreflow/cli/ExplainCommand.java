@@ -55,6 +55,10 @@ final class ExplainCommand implements Callable<Integer> {
         history.ifPresent(
                 read -> read.warnings().forEach(warning -> System.err.println("foreflow: warning: " + warning)));
         MapStages stages = new MapStages(history.map(SparkHistory::applications).orElse(List.of()));
+        if (history.isPresent()
+                && stories.stream().allMatch(story -> nameOf(story, stages).isEmpty())) {
+            System.err.println("foreflow: warning: no stage in " + eventLogs + " wrote any of these shuffles");
+        }
         // A name comes from a job's own files, and must not steer the terminal.
         new JobAccount(stories, story -> nameOf(story, stages))
                 .lines(all)
@@ -64,7 +68,7 @@ final class ExplainCommand implements Callable<Integer> {
 
     private static Optional<String> nameOf(ShuffleStory story, MapStages stages) {
         return stages.find(
-                        story.name().replaceFirst("/[^/]*$", ""),
+                        JobAccount.applicationIdOf(story),
                         story.measured().firstSeenMillis(),
                         story.measured().writtenBytes())
                 .map(stage -> "written by stage " + stage.id + " of " + stage.query());

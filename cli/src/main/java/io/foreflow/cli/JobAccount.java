@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
+import io.foreflow.controller.watch.Measured;
 import io.foreflow.controller.watch.ShuffleStory;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +29,10 @@ record JobAccount(List<ShuffleStory> stories, Function<ShuffleStory, Optional<St
                 .limit(WORST)
                 .toList();
         List<String> lines = new ArrayList<>();
+        if (fetchingSeconds() > 0) {
+            lines.add("Fetching went on for " + seconds(fetchingSeconds())
+                    + " by the clock. If the job took far longer, look at its tasks, and not at its shuffles.");
+        }
         if (stories.size() > 1) {
             lines.addAll(total());
             worst.stream()
@@ -59,8 +64,14 @@ record JobAccount(List<ShuffleStory> stories, Function<ShuffleStory, Optional<St
                         .map(state -> state.getValue() + " "
                                 + state.getKey().name().toLowerCase(Locale.ROOT).replace('_', ' '))
                         .collect(joining(", "));
-        List<String> lines = new ArrayList<>(List.of(stories.size() + " shuffles (" + states + "). Agents saw "
+        List<String> lines = new ArrayList<>(List.of(stories.size()
+                + " shuffles (" + states + "). Agents saw "
                 + size(traffic.totalBytes()) + " fetched, and scheduled " + size(traffic.managedBytes()) + "."));
+        long applications =
+                stories.stream().map(JobAccount::applicationIdOf).distinct().count();
+        if (applications > 1) {
+            lines.add("They are of " + applications + " applications. Give an id to see only one.");
+        }
         long partial = stories.stream().filter(ShuffleStory::partial).count();
         if (partial > 0) {
             lines.add("Some hosts' part in " + partial + " of them may be missing.");
@@ -70,11 +81,32 @@ record JobAccount(List<ShuffleStory> stories, Function<ShuffleStory, Optional<St
                     "No wait was measured for " + size(waits.untimedBytes()) + ", of which only a service's log told.");
         }
         if (waits.totalS() > 0) {
-            lines.add("Reducers had fetches open for " + seconds(waits.totalS()) + ": " + seconds(waits.heldS())
+            lines.add("Summed over reducers and hosts, fetches were open for " + seconds(waits.totalS()) + ": "
+                    + seconds(waits.heldS())
                     + " held, " + seconds(waits.readingS()) + " reading and " + seconds(waits.sendingS())
                     + " sending. The longest:");
         }
         return lines;
+    }
+
+    /** From each shuffle's first fetch to its last. */
+    private double fetchingSeconds() {
+        List<Measured> fetched = stories.stream()
+                .map(ShuffleStory::measured)
+                .filter(shuffle -> shuffle.firstFetchMillis() > 0)
+                .sorted(Comparator.comparingLong(Measured::firstFetchMillis))
+                .toList();
+        long millis = 0;
+        long countedUntil = 0;
+        for (Measured shuffle : fetched) {
+            millis += Math.max(0, shuffle.lastFetchMillis() - Math.max(countedUntil, shuffle.firstFetchMillis()));
+            countedUntil = Math.max(countedUntil, shuffle.lastFetchMillis());
+        }
+        return millis / 1e3;
+    }
+
+    static String applicationIdOf(ShuffleStory story) {
+        return story.name().replaceFirst("/[^/]*$", "");
     }
 
     private String titleOf(ShuffleStory story) {

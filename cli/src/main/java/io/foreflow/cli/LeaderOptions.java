@@ -5,10 +5,12 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Json;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Option;
 
 /** How an operator's command finds the leading controller, as a picocli mixin. */
 final class LeaderOptions {
+    private static final int USUAL_PORT = 7602;
     private static final int FORBIDDEN = 403;
     private static final int UNAVAILABLE = 503;
     /** A busy leader may need seconds to work out the report of a night of thousands of jobs. */
@@ -59,8 +62,15 @@ final class LeaderOptions {
             names = "--controllers",
             paramLabel = "ADDRESS",
             split = ",",
-            description = "The controllers' status ports. Default: those of the cluster that `up` started.")
-    private List<Address> controllers = List.of();
+            description =
+                    "The controllers, at port 7602 or as HOST:PORT. Default: those of the cluster that `up` started.")
+    private List<String> controllers = List.of();
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "An agent's settings, whose controllers are asked at port 7602.")
+    private @Nullable Path agentSettings;
 
     @Option(
             names = "--certs",
@@ -88,10 +98,7 @@ final class LeaderOptions {
     /** Asks every replica at once, since only the leader answers, and then waits for no other. */
     private String ask(BiFunction<StatusClient, Address, CompletableFuture<Reply>> request)
             throws IOException, InterruptedException {
-        List<Address> addresses = controllers.isEmpty() ? lab.controllers() : controllers;
-        if (addresses.isEmpty()) {
-            throw new BadInputException("no lab cluster with controllers is up; name yours with --controllers");
-        }
+        List<Address> addresses = addresses();
         try (StatusClient client = new StatusClient(Network.asOperator(Optional.ofNullable(certificates)), TIMEOUT)) {
             BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
             Map<Address, String> bodies = new ConcurrentHashMap<>();
@@ -127,6 +134,33 @@ final class LeaderOptions {
             throw isForbidden
                     ? new BadInputException("no controller confirms the request" + causes)
                     : new NoLeaderException(addresses, causes);
+        }
+    }
+
+    private List<Address> addresses() throws IOException {
+        List<Address> addresses;
+        if (!controllers.isEmpty()) {
+            addresses = controllers.stream().map(LeaderOptions::parse).toList();
+        } else if (agentSettings != null) {
+            addresses = SettingsFile.read(agentSettings, AgentConfig.class).value().controllers().stream()
+                    .map(controller -> new Address(controller.host(), USUAL_PORT))
+                    .toList();
+        } else {
+            addresses = lab.controllers();
+        }
+        if (addresses.isEmpty()) {
+            throw new BadInputException("no lab cluster with controllers is up; name yours with --controllers");
+        } else if (certificates == null && addresses.stream().noneMatch(Address::isLoopback)) {
+            throw new BadInputException(addresses.get(0) + " is not a loopback address, so give --certs");
+        }
+        return addresses;
+    }
+
+    private static Address parse(String text) {
+        try {
+            return Address.parse(text.strip().matches("(.*:)?\\d+") ? text : text.strip() + ":" + USUAL_PORT);
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException("--controllers: '" + text + "' is neither HOST nor HOST:PORT", e);
         }
     }
 

@@ -34,13 +34,14 @@ final class SavingWords {
         String gap = saved.unwatchedJobs() == 0
                 ? ""
                 : " That may leave out the time of " + saved.unwatchedJobs()
-                        + " job(s), which no one leader watched whole.";
+                        + " job(s), which began before the leading controller was watching.";
         if (saved.watchedJobs() == 0) {
             return "Saved: not known, since no leader has heard from agents for the whole of a job.";
         } else if (saved.unmanaged()) {
             return "Saved: nothing, since no agent was active." + gap;
         } else if (time.seconds() < 1) {
-            return "Saved: nothing at the disks, since no busy one was spared a second of seeks." + gap;
+            return "Saved: nothing at the disks, since they were not kept busy by seeks that Foreflow could spare them."
+                    + gap;
         }
         return "Saved: about " + span(time.seconds()) + ", between " + span(time.leastSeconds()) + " and "
                 + span(time.mostSeconds()) + "." + gap

@@ -2,6 +2,8 @@ package io.foreflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.authority.Authority;
+import io.foreflow.common.model.NodeId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,11 +27,20 @@ class BadInputTest {
             down --state DIR/file                         | is not a directory
             supervisor --config DIR/file                  | install this release's systemd/foreflow-agent.service
             drain --all --config DIR/file                 | systemctl restart foreflow-agent
+            controller --check --config DIR/file          | spines
+            agent --check --config DIR/joins.yaml         | has none of spark-defaults.conf
+            mode observe --config DIR/joins.yaml --certs DIR | give --all or --host
+            night --controllers 0.0.0.0                 | 0.0.0.0:7602 is not a loopback address, so give --certs
+            night --config DIR/joins.yaml                 | 0.0.0.0:7602 is not a loopback address, so give --certs
             """)
     void endsWithOneLineThatNamesTheCause(String line, String cause, @TempDir Path directory) throws IOException {
         Files.writeString(
                 directory.resolve("file"),
                 "{spines: 1, nic: 1Gbit/s, uplink: 1Gbit/s, hosts: [{name: a, address: 127.0.0.1, rack: 0}]}");
+        Files.writeString(
+                directory.resolve("joins.yaml"),
+                "{join: {token: file}, controllers: ['0.0.0.0:7600'], framework_conf: ., state: state, status: 7612}");
+        Authority.in(directory).issue(NodeId.OPERATOR);
         String[] args = Arrays.stream(line.split(" "))
                 .map(word -> word.replace("DIR", directory.toString()))
                 .toArray(String[]::new);

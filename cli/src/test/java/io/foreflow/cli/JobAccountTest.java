@@ -35,6 +35,12 @@ class JobAccountTest {
         assertThat(lines).hasSizeLessThan(20);
     }
 
+    /** Each of the 49 was fetched for 2 s, and began a second after the last. */
+    @Test
+    void countsTimeInWhichSeveralShufflesWereFetchedOnce() {
+        assertThat(String.join("\n", account.lines(false))).containsSubsequence("50.0 s by the clock", "1,225.0 s");
+    }
+
     @Test
     void tellsOfAllInTheirOrderOnRequest() {
         assertThat(account.lines(true))
@@ -54,8 +60,8 @@ class JobAccountTest {
                 new Waits(0, number, 0, 0),
                 number,
                 number,
-                number,
-                number,
+                1000L * number,
+                1000L * number + 2000,
                 List.of(),
                 List.of(),
                 new Measured.Open(0, 0, 0, ""));

@@ -50,7 +50,7 @@ public record JoinedFiles(Path directory, String name) {
     }
 
     /** Empty until it has joined, or if a file is damaged. */
-    Optional<Integer> findNumber() {
+    public Optional<Integer> findNumber() {
         try {
             return Certificates.nodeOf(Certificates.read(tls()).own()).map(NodeId::index);
         } catch (BadInputException e) {

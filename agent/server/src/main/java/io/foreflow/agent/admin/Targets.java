@@ -61,10 +61,13 @@ public final class Targets {
                     .filter(directory -> config.tls().isEmpty())
                     .map(directory -> new StateDirectory(directory).adminToken());
             if (!all && names.isEmpty()) {
+                if (config.awaitsJoining()) {
+                    throw new BadInputException(
+                            "no agent's state can be read on this machine, so give --all or --host");
+                }
                 int host = config.onThisHost().host();
                 agents.add(new RemoteAgent("host " + host, host, status, token, client));
-            }
-            if (all || !names.isEmpty()) {
+            } else {
                 List<Topology.Host> hosts = topologyOf(config).hosts();
                 for (int number :
                         chosen(hosts, config.topology().map(Path::toString).orElse("the cluster"))) {

@@ -34,15 +34,30 @@ public final class DoctorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Findings findings = examine(
-                SettingsFile.read(file, AgentConfig.class).value().onThisHost(),
-                FileChecks.Kernel.RUNNING,
-                Instant.now());
+        Findings findings =
+                examine(SettingsFile.read(file, AgentConfig.class).value(), FileChecks.Kernel.RUNNING, Instant.now());
         findings.all().forEach(finding -> System.out.printf("%-4s  %s%n", finding.level(), finding.text()));
         return findings.all().stream().anyMatch(finding -> finding.level() == Level.FAIL) ? 1 : 0;
     }
 
     static Findings examine(AgentConfig config, FileChecks.Kernel kernel, Instant now) {
+        return config.awaitsJoining()
+                ? examineNewcomer(config, kernel)
+                : examineMember(config.onThisHost(), kernel, now);
+    }
+
+    private static Findings examineNewcomer(AgentConfig config, FileChecks.Kernel kernel) {
+        Findings findings = new Findings();
+        config.controllers().forEach(new PortChecks(config, findings)::checkController);
+        new FileChecks(findings, kernel).run(config.findFramework(), config);
+        findings.fail(
+                "this host has not joined the cluster, or this user cannot read "
+                        + config.state().orElseThrow(),
+                "read in the agent's log why it waits");
+        return findings;
+    }
+
+    private static Findings examineMember(AgentConfig config, FileChecks.Kernel kernel, Instant now) {
         Findings findings = new Findings();
         Topology topology = config.readTopology();
         new PortChecks(config, findings).run(topology);

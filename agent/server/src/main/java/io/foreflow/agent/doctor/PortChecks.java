@@ -87,7 +87,7 @@ record PortChecks(AgentConfig config, Findings findings) {
         }
     }
 
-    private void checkController(Address address) {
+    void checkController(Address address) {
         try (Socket socket = new Socket()) {
             socket.connect(address.resolve(), CONNECT_MILLIS);
             findings.ok("the controller at " + address + " answers");

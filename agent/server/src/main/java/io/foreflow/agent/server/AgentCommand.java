@@ -22,8 +22,15 @@ public final class AgentCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
     private Path file;
 
+    @Option(names = "--check", description = "Only check the settings, and that they lead to the framework's disks.")
+    private boolean checks;
+
     @Override
     public Integer call() throws InterruptedException {
+        if (checks) {
+            SettingsFile.read(file.toAbsolutePath(), AgentConfig.class).value().findFramework();
+            return 0;
+        }
         return run(file);
     }
 

@@ -107,6 +107,11 @@ public record AgentConfig(
         return join.flatMap(settings -> state.map(settings::filesIn));
     }
 
+    /** Whether this machine has yet to join, as far as this user can read. */
+    public boolean awaitsJoining() {
+        return joinedFiles().filter(files -> files.findNumber().isEmpty()).isPresent();
+    }
+
     /** The same, with the number that this host was given if it has joined. May read files. */
     public AgentConfig onThisHost() {
         return new AgentConfig(

@@ -51,6 +51,16 @@ class DoctorTest {
     }
 
     @Test
+    void aHostThatHasNotJoinedIsToldWhatMayKeepItOut() throws IOException {
+        host.write(
+                "joins.yaml",
+                "{join: {token: token.pem}, controllers: [%d], framework: {disks: [missing]}, state: state}"
+                        .formatted(host.statusPort));
+        assertThat(problemsOf(host.directory.resolve("joins.yaml")).toString())
+                .contains("has not joined", "no controller answers at", "FAIL cannot read the disk");
+    }
+
+    @Test
     void namesATakenPort() throws IOException {
         try (ServerSocket taken = new ServerSocket(host.statusPort, 1, InetAddress.getLoopbackAddress())) {
             assertProblems("", "FAIL cannot listen on 127.0.0.1:" + taken.getLocalPort());
@@ -197,8 +207,11 @@ class DoctorTest {
     }
 
     private List<String> problems(String moreKeys) throws IOException {
-        AgentConfig config =
-                SettingsFile.read(host.agentConfig(moreKeys), AgentConfig.class).value();
+        return problemsOf(host.agentConfig(moreKeys));
+    }
+
+    private List<String> problemsOf(Path file) {
+        AgentConfig config = SettingsFile.read(file, AgentConfig.class).value();
         var kernel = new FileChecks.Kernel(host.directory.resolve("inotify"), path -> fileSystem);
         return DoctorCommand.examine(config, kernel, now).all().stream()
                 .filter(finding -> finding.level() != Level.OK)

@@ -148,7 +148,9 @@ final class JobSource {
             throw new SourceException(
                     Cause.FORMAT,
                     "it is not whole JSON, and begins " + SourceReader.quote(body)
-                            + (url.startsWith("file:") ? "; the name of a saved /api/runs.txt must end in .txt" : ""));
+                            + (url.startsWith("file:")
+                                    ? "; the name of a saved /api/runs.txt must end in .txt"
+                                    : "; the URL of a list of jobs ends in /json/ for Spark, and in /ws/v1/cluster/apps for YARN"));
         }
     }
 

@@ -14,12 +14,18 @@ public final class ControllerCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The controller's settings.")
     private Path file;
 
+    @Option(names = "--check", description = "Only check the settings.")
+    private boolean checks;
+
     /** A replica that cannot go on exits, so that the others elect a leader and its supervisor may start it again. */
     @Override
     public Integer call() throws InterruptedException {
         Spool.installForLog();
         ControllerConfig config =
                 SettingsFile.read(file, ControllerConfig.class).value();
+        if (checks) {
+            return 0;
+        }
         ReloadedJobRules rules = new ReloadedJobRules(file, config.planner().jobs());
         rules.start();
         Throwable cause = new ControllerNode(config, Replica::start, rules, new HeapGrowth()::expect)

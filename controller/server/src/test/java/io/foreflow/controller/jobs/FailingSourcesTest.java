@@ -82,6 +82,7 @@ class FailingSourcesTest {
             503 | <h1>Service\033 Unavailable</h1>                   | HTTP_ERROR   | 503, 'Service Unavailable'
             200 | <html><title>Sign in</title></html>                | FORMAT       | begins 'Sign in'
             200 | {"apps": {"app": [                                 | FORMAT       | not whole JSON
+            200 | <html>Spark Master</html>                          | FORMAT       | ends in /json/
             200 | {"clusterInfo": {}}                                | FORMAT       | neither YARN's
             """)
     void anAnswerIsToldByWhatItSays(int status, String body, Cause cause, String detail) {

@@ -53,7 +53,10 @@ final class Caveats {
             }
         }
         List<String> caveats = new ArrayList<>(others);
-        name(caveats, "Not proven, since the clock or another job explains the starts as well", links);
+        name(
+                caveats,
+                "These dependencies are not proven, since the clock or another job may have set the starts",
+                links);
         return caveats;
     }
 
