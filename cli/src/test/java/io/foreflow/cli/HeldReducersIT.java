@@ -55,7 +55,7 @@ class HeldReducersIT {
                     sandbox.address(),
                     new Size(0));
             HookDoor.Terms terms =
-                    new HookDoor.Terms(Duration.ofSeconds(4), Duration.ofSeconds(100), loop, BadAgent::new);
+                    new HookDoor.Terms(Duration.ofSeconds(4), Duration.ofSeconds(100), polling(), BadAgent::new);
             try (EmulatedDisks disks =
                             new EmulatedDisks(disk, 0, Optional.empty(), History.NONE, (client, bytes) -> {});
                     HookDoor door = HookDoor.open(layout.hooks(0), terms)) {
@@ -79,6 +79,21 @@ class HeldReducersIT {
                 assertThat(heldReplies).hasValueGreaterThanOrEqualTo(3);
             }
         }
+    }
+
+    private HookDoor.Loop polling() {
+        return new HookDoor.Loop() {
+            @Override
+            public void execute(Runnable task) {
+                loop.execute(task);
+            }
+
+            @Override
+            public Runnable whileReadable(int descriptor, Runnable read) {
+                Future<?> reads = loop.scheduleWithFixedDelay(read, 0, 1, MILLISECONDS);
+                return () -> reads.cancel(false);
+            }
+        };
     }
 
     private final class BadAgent implements HookListener {

@@ -11,6 +11,8 @@ public final class Libc {
     /** Also {@code IN_NONBLOCK}. */
     public static final int O_NONBLOCK = 0x800;
 
+    public static final int O_RDWR = 2;
+
     /** Also {@code IN_CLOEXEC}. */
     public static final int O_CLOEXEC = 0x80000;
 
@@ -19,8 +21,13 @@ public final class Libc {
     /** Needs no leave to read. With {@link #O_NOFOLLOW} it opens a link itself, in which no name can be looked up. */
     public static final int O_PATH = 0x200000;
 
-    public static final int EINTR = 4;
     public static final int ENOSPC = 28;
+
+    /** The same number on every processor. */
+    private static final long SYS_OPENAT2 = 437;
+
+    private static final long AT_FDCWD = -100;
+    private static final long RESOLVE_NO_SYMLINKS = 4;
 
     static {
         Native.register(Libc.class, Platform.C_LIBRARY_NAME);
@@ -31,11 +38,22 @@ public final class Libc {
     /** Binds the calls now, on this thread. That unpacks a library to a disk, which an event loop must not wait for. */
     public static void load() {}
 
+    /** Refuses every link on the way. Returns -1 on any failure, and so always before Linux 5.6. */
+    public static int openWithoutLinks(String path, int flags) {
+        long[] how = {flags, 0, RESOLVE_NO_SYMLINKS};
+        return (int) syscall(SYS_OPENAT2, AT_FDCWD, path, how, (long) how.length * Long.BYTES);
+    }
+
+    private static native long syscall(long number, long directory, String path, long[] how, long howBytes);
+
     public static native int open(String path, int flags) throws LastErrorException;
 
     public static native int openat(int directory, String name, int flags) throws LastErrorException;
 
-    public static native long read(int descriptor, byte[] into, long count) throws LastErrorException;
+    /** From the buffer's position on, which it leaves alone. JNA would copy all of one that is not direct. */
+    public static native long read(int descriptor, ByteBuffer into, long count);
+
+    public static native long write(int descriptor, byte[] from, long count);
 
     public static native long pread(int descriptor, byte[] into, long count, long offset) throws LastErrorException;
 

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +37,15 @@ public final class HookDoor implements AutoCloseable {
     private static final long LOOK_MILLIS = 250;
     private static final Pattern NAME = Pattern.compile("[0-9a-f-]{36}");
 
+    /** The one thread that reads and writes every hook's pipes. Its tasks should take turns with its timers. */
+    public interface Loop {
+        /** Safe from any thread. The task is short, and should not wait behind reads. */
+        void execute(Runnable task);
+
+        /** Runs {@code read} again and again while the descriptor has something to read, and perhaps otherwise. Returns what ends that. */
+        Runnable whileReadable(int descriptor, Runnable read);
+    }
+
     /**
      * How the agent meets every hook.
      *
@@ -45,7 +53,7 @@ public final class HookDoor implements AutoCloseable {
      * @param limit no request is held for longer
      * @param loop runs {@code onHook}, and all of each listener's methods
      */
-    public record Terms(Duration quiet, Duration limit, Executor loop, Function<HookLink, HookListener> onHook) {}
+    public record Terms(Duration quiet, Duration limit, Loop loop, Function<HookLink, HookListener> onHook) {}
 
     private final Path door;
     private final Terms terms;
@@ -81,7 +89,7 @@ public final class HookDoor implements AutoCloseable {
     }
 
     private synchronized void look() {
-        links.forEach(HookLink::closeIfDeaf);
+
         links.removeIf(HookLink::isOver);
         if (porter.isShutdown() || !isClaimed()) {
             return;

@@ -6,53 +6,59 @@ import io.foreflow.hook.protocol.Inbox;
 import io.foreflow.hook.protocol.OrderCodec;
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.protocol.Outbox;
+import io.foreflow.linux.Libc;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The agent's end of one hook's pipes. Orders may be given from any thread, and never wait. */
+/**
+ * The agent's end of one hook's pipes. The loop reads and writes them itself, since on a busy host it costs more to wake a thread
+ * than to act on a batch. Orders may be given from any thread, and never wait.
+ */
 public final class HookLink {
-    private static final Logger LOG = LoggerFactory.getLogger(HookLink.class);
     private static final int ORDERS_BYTES_MAX = 8 << 20;
+    private static final int PIPE_BYTES = 1 << 16;
     private static final long HELLO_SECONDS = 10;
+    private static final ThreadLocal<ByteBuffer> SCRATCH =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PIPE_BYTES));
+
+    /** For what may wait for the disk that the pipes are named on. */
+    private static final Executor APART = task -> thread("hook-pipes", task).start();
 
     private final Invitation invitation;
     private final int uid;
     private final HookDoor.Terms terms;
-    private final Outbox outbox = new Outbox(ORDERS_BYTES_MAX);
-    private final Orders orders = new OrderCodec(outbox);
-    private final AtomicReference<@Nullable String> whyClosed = new AtomicReference<>();
-    private final CompletableFuture<Boolean> heard = new CompletableFuture<>();
-    private final Thread reader = thread("hook-reader", this::read);
+    private final Outbox outbox;
+    private final Orders orders;
 
-    /** The loop's. */
+    /** Whether the hook has spoken, in time and before the link was closed. */
+    private final CompletableFuture<Boolean> heard = new CompletableFuture<>();
+
+    private final CompletableFuture<String> whyClosed = new CompletableFuture<>();
+    private volatile boolean isOver;
+
+    // The loop's.
+    private final Inbox inbox = Inbox.ofEvents(new EventsPipe());
+    private final ByteBuffer unwritten = ByteBuffer.allocate(PIPE_BYTES);
     private @Nullable HookListener listener;
 
     private HookLink(Invitation invitation, int uid, HookDoor.Terms terms) {
         this.invitation = invitation;
         this.uid = uid;
         this.terms = terms;
+        outbox = new Outbox(ORDERS_BYTES_MAX, () -> terms.loop().execute(this::write));
+        orders = new OrderCodec(outbox);
     }
 
     static HookLink start(Invitation invitation, int uid, HookDoor.Terms terms) {
         HookLink link = new HookLink(invitation, uid, terms);
-        link.heard.completeOnTimeout(false, HELLO_SECONDS, TimeUnit.SECONDS).thenAccept(inTime -> {
-            if (!inTime) {
-                link.close("no hook came");
-            }
-        });
-        link.reader.start();
-        thread("hook-writer", link::write).start();
+        terms.loop().execute(link::begin);
         return link;
     }
 
@@ -73,60 +79,80 @@ public final class HookLink {
     }
 
     public void close() {
-        close("the agent closed the link");
-    }
-
-    /** The writer cannot see to this, as it is then waiting for the pipe. */
-    void closeIfDeaf() {
-        if (outbox.isClosed()) {
-            close("the hook does not read");
-        }
+        whyClosed.complete("the agent closed the link");
     }
 
     boolean isOver() {
-        return !reader.isAlive();
+        return isOver;
     }
 
-    private void close(String why) {
-        whyClosed.compareAndSet(null, why);
+    private void begin() {
+        heard.completeOnTimeout(false, HELLO_SECONDS, TimeUnit.SECONDS)
+                .thenAcceptAsync(
+                        inTime -> {
+                            if (!inTime) {
+                                whyClosed.complete("no hook came");
+                            }
+                            invitation.withdraw();
+                        },
+                        APART);
+        Runnable stopReading = terms.loop().whileReadable(invitation.events(), this::read);
+        whyClosed.thenAccept(why -> terms.loop().execute(() -> {
+            stopReading.run();
+            end(why);
+        }));
+    }
+
+    private void end(String why) {
+        heard.complete(false);
         outbox.close();
-        try {
-            invitation.pipes().close();
-            invitation.withdraw();
-        } catch (IOException e) {
-            LOG.warn("Cannot close a hook's pipes", e);
+        APART.execute(() -> {
+            invitation.close();
+            isOver = true;
+        });
+        if (listener != null) {
+            listener.closed(why);
         }
     }
 
+    /** What a full pipe leaves over goes with the next order, and renewals never cease. */
     private void write() {
-        try {
-            outbox.drainTo(invitation.pipes().out());
-        } catch (IOException | InterruptedException e) {
-            close("the hook has gone");
+        outbox.take(unwritten);
+        while (unwritten.position() > 0 && !whyClosed.isDone()) {
+            byte[] bytes = Arrays.copyOf(unwritten.array(), unwritten.position());
+            long written = Libc.write(invitation.orders(), bytes, bytes.length);
+            if (written < 0) {
+                break;
+            }
+            outbox.take(unwritten.flip().position((int) written).compact());
+        }
+        if (outbox.isClosed()) {
+            whyClosed.complete("the hook does not read");
         }
     }
 
+    /** One batch, so that a hook which says too much fills only its own pipe. */
     private void read() {
         try {
-            Inbox inbox = Inbox.ofEvents(invitation.pipes().in());
-            List<ByteBuffer> first = inbox.next();
-            heard.complete(true);
-            invitation.withdraw();
-            welcome(first.get(0).duplicate());
-            deliver(first);
-            while (true) {
-                deliver(inbox.next());
+            for (ByteBuffer frame : whyClosed.isDone() ? List.<ByteBuffer>of() : inbox.readOnce()) {
+                if (listener == null) {
+                    welcome(frame.duplicate());
+                    listener = terms.onHook().apply(this);
+                }
+                if (!whyClosed.isDone()) {
+                    EventCodec.decode(frame, listener);
+                }
             }
-        } catch (ExecutionException e) {
-            close(String.valueOf(e.getCause()));
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            close(e.toString());
-        } finally {
-            sayClosed();
+            if (listener != null && !whyClosed.isDone()) {
+                listener.batchEnded();
+            }
+        } catch (IOException | RuntimeException e) {
+            whyClosed.complete(e.toString());
         }
     }
 
     private void welcome(ByteBuffer hello) throws IOException {
+        heard.complete(true);
         int[] spoken = {0};
         EventCodec.decode(hello, new Events() {
             @Override
@@ -141,34 +167,24 @@ public final class HookLink {
                 spoken[0], (int) terms.quiet().toMillis(), (int) terms.limit().toMillis());
     }
 
-    /** It waits for the loop, so that a hook which says too much fills only its own pipe. */
-    private void deliver(List<ByteBuffer> frames) throws ExecutionException, InterruptedException {
-        Callable<Void> batch = () -> {
-            if (listener == null) {
-                listener = terms.onHook().apply(this);
-            }
-            for (ByteBuffer frame : frames) {
-                if (whyClosed.get() == null) {
-                    EventCodec.decode(frame, listener);
-                }
-            }
-            listener.batchEnded();
-            return null;
-        };
-        FutureTask<Void> task = new FutureTask<>(batch);
-        terms.loop().execute(task);
-        task.get();
-    }
+    private final class EventsPipe implements ReadableByteChannel {
+        @Override
+        public int read(ByteBuffer into) {
+            ByteBuffer scratch = SCRATCH.get().clear();
+            int count = (int) Libc.read(invitation.events(), scratch, Math.min(into.remaining(), PIPE_BYTES));
+            // Linux gives 0 at the end and -1 for an empty pipe, and Java has them the other way round.
+            into.put(scratch.limit(Math.max(0, count)));
+            return count == 0 ? -1 : scratch.limit();
+        }
 
-    private void sayClosed() {
-        try {
-            terms.loop().execute(() -> {
-                if (listener != null) {
-                    listener.closed(String.valueOf(whyClosed.get()));
-                }
-            });
-        } catch (RejectedExecutionException e) {
-            LOG.debug("The loop ended before a hook's link did", e);
+        @Override
+        public boolean isOpen() {
+            return !isOver;
+        }
+
+        @Override
+        public void close() {
+            HookLink.this.close();
         }
     }
 }

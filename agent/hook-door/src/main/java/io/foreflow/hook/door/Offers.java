@@ -2,15 +2,11 @@ package io.foreflow.hook.door;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import io.foreflow.hook.protocol.Door;
 import io.foreflow.hook.protocol.Offer;
-import io.foreflow.hook.protocol.Pipes;
 import io.foreflow.linux.Libc;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SecureDirectoryStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +36,7 @@ public final class Offers implements AutoCloseable {
             if ((attribute("unix:mode") & FILE_TYPE) != FIFO) {
                 throw new IOException("it is no pipe");
             }
-            return Path.of(Integer.toString(descriptor));
+            return DESCRIPTORS.resolve(Integer.toString(descriptor));
         }
 
         int attribute(String name) throws IOException {
@@ -67,7 +63,7 @@ public final class Offers implements AutoCloseable {
     }
 
     private synchronized void look() {
-        links.values().forEach(HookLink::closeIfDeaf);
+
         links.values().removeIf(HookLink::isOver);
         for (Path directory : visitor.isShutdown() ? List.<Path>of() : directories.get()) {
             try {
@@ -82,17 +78,9 @@ public final class Offers implements AutoCloseable {
 
     private HookLink accept(Path directory) throws IOException {
         try (Pinned orders = new Pinned(directory.resolve(Offer.ORDERS));
-                Pinned events = new Pinned(directory.resolve(Offer.EVENTS));
-                SecureDirectoryStream<Path> opened = Door.open(DESCRIPTORS)) {
+                Pinned events = new Pinned(directory.resolve(Offer.EVENTS))) {
             int uid = events.attribute("unix:uid");
-            Closeable farEnd = Pipes.bothEnds(opened, events.asPipe());
-            try {
-                Pipes pipes = Pipes.open(opened, events.asPipe(), orders.asPipe());
-                return HookLink.start(new Invitation(pipes, List.of(farEnd)), uid, terms);
-            } catch (IOException e) {
-                farEnd.close();
-                throw e;
-            }
+            return HookLink.start(Invitation.open(events.asPipe(), orders.asPipe(), List.of()), uid, terms);
         }
     }
 

@@ -32,6 +32,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HookDoorTest {
-    private final ExecutorService loop = Executors.newSingleThreadExecutor();
+    private final ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
+    private final HookDoor.Loop polling = new HookDoor.Loop() {
+        @Override
+        public void execute(Runnable task) {
+            loop.execute(task);
+        }
+
+        @Override
+        public Runnable whileReadable(int descriptor, Runnable read) {
+            Future<?> reads = loop.scheduleWithFixedDelay(read, 0, 1, TimeUnit.MILLISECONDS);
+            return () -> reads.cancel(false);
+        }
+    };
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final BlockingQueue<HookLink> links = new LinkedBlockingQueue<>();
     private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
@@ -72,7 +86,8 @@ class HookDoorTest {
         assertThat(link.uid()).isEqualTo(Files.getAttribute(home, "unix:uid"));
         link.orders().release(7, 3);
         assertThat(hook.orders(2)).containsExactly("welcome[1, 5000, 100000]", "release[7, 3]");
-        assertThat(Door.in(directory()).resolve(Door.PIPES)).isEmptyDirectory();
+        await().untilAsserted(() ->
+                assertThat(Door.in(directory()).resolve(Door.PIPES)).isEmptyDirectory());
     }
 
     @Test
@@ -253,7 +268,7 @@ class HookDoorTest {
     }
 
     private HookDoor.Terms terms() {
-        return new HookDoor.Terms(Duration.ofSeconds(5), Duration.ofSeconds(100), loop, link -> {
+        return new HookDoor.Terms(Duration.ofSeconds(5), Duration.ofSeconds(100), polling, link -> {
             links.add(link);
             return new Listener();
         });

@@ -32,16 +32,23 @@ public final class Inbox {
 
     /** Waits for at least one frame. Each begins at its type, and is valid until the next call. */
     public List<ByteBuffer> next() throws IOException {
-        List<ByteBuffer> frames = new ArrayList<>();
+        List<ByteBuffer> frames = readOnce();
         while (frames.isEmpty()) {
-            fill();
-            while (buffer.remaining() >= wantedBytes()) {
-                int length = buffer.getInt();
-                ByteBuffer frame = buffer.slice();
-                frame.limit(length);
-                frames.add(frame);
-                buffer.position(buffer.position() + length);
-            }
+            frames = readOnce();
+        }
+        return frames;
+    }
+
+    /** The same for a pipe that never waits, so there may be none. */
+    public List<ByteBuffer> readOnce() throws IOException {
+        fill();
+        List<ByteBuffer> frames = new ArrayList<>();
+        while (buffer.remaining() >= wantedBytes()) {
+            int length = buffer.getInt();
+            ByteBuffer frame = buffer.slice();
+            frame.limit(length);
+            frames.add(frame);
+            buffer.position(buffer.position() + length);
         }
         return frames;
     }

@@ -23,11 +23,45 @@ public final class Outbox {
     private final AtomicLong roomBytes;
     private final AtomicBoolean announced = new AtomicBoolean();
     private final Semaphore news = new Semaphore(0);
+    private final Runnable onNews;
     private volatile int gatherMillis;
     private volatile boolean closed;
 
+    // The taking thread's.
+    private byte[] taking = new byte[0];
+    private int takenBytes;
+
     public Outbox(long heapBytesMax) {
         roomBytes = new AtomicLong(heapBytesMax);
+        onNews = news::release;
+    }
+
+    /** For whoever will {@link #take} the frames. {@code onNews} runs at the first frame after each call of that, or at the close. */
+    public Outbox(long heapBytesMax, Runnable onNews) {
+        roomBytes = new AtomicLong(heapBytesMax);
+        this.onNews = onNews;
+    }
+
+    /** Moves as many of the waiting bytes as fit. Only one thread may take them. */
+    public void take(ByteBuffer into) {
+        announced.set(false);
+        while (into.hasRemaining() && (takenBytes < taking.length || takeNext())) {
+            int count = Math.min(taking.length - takenBytes, into.remaining());
+            into.put(taking, takenBytes, count);
+            takenBytes += count;
+        }
+    }
+
+    private boolean takeNext() {
+        byte[] frame = waiting.poll();
+        // Closing drops frames, so what was taken meanwhile may follow a gap.
+        if (frame == null || closed) {
+            return false;
+        }
+        roomBytes.addAndGet(ENTRY_BYTES + (long) frame.length);
+        taking = frame;
+        takenBytes = 0;
+        return true;
     }
 
     public void gatherFor(int millis) {
@@ -53,7 +87,6 @@ public final class Outbox {
             if (millis > 0) {
                 Thread.sleep(millis);
             }
-            announced.set(false);
             flushTo(pipe, batch);
         }
     }
@@ -64,27 +97,14 @@ public final class Outbox {
     }
 
     private void flushTo(WritableByteChannel pipe, ByteBuffer batch) throws IOException {
-        // Closing drops frames, so what was taken meanwhile may follow a gap.
-        for (byte[] frame; (frame = waiting.poll()) != null && !closed; ) {
-            roomBytes.addAndGet(ENTRY_BYTES + (long) frame.length);
-            for (int at = 0; at < frame.length; ) {
-                int count = Math.min(frame.length - at, batch.remaining());
-                batch.put(frame, at, count);
-                at += count;
-                if (!batch.hasRemaining()) {
-                    write(batch, pipe);
-                }
+        do {
+            batch.clear();
+            take(batch);
+            batch.flip();
+            while (batch.hasRemaining()) {
+                pipe.write(batch);
             }
-        }
-        write(batch, pipe);
-    }
-
-    private static void write(ByteBuffer batch, WritableByteChannel pipe) throws IOException {
-        batch.flip();
-        while (batch.hasRemaining()) {
-            pipe.write(batch);
-        }
-        batch.clear();
+        } while (batch.limit() == batch.capacity());
     }
 
     public boolean isClosed() {
@@ -100,7 +120,7 @@ public final class Outbox {
 
     private void announce() {
         if (!announced.get() && !announced.getAndSet(true)) {
-            news.release();
+            onNews.run();
         }
     }
 }

@@ -33,14 +33,10 @@ public final class Pipes implements AutoCloseable {
         }
     }
 
-    /** While it is open, a pipe seems to have both a reader and a writer. Linux opens it without waiting. */
-    public static ByteChannel bothEnds(SecureDirectoryStream<Path> door, Path pipe) throws IOException {
-        return door.newByteChannel(pipe, EnumSet.of(READ, WRITE));
-    }
-
     private static ByteChannel end(SecureDirectoryStream<Path> door, Path pipe, StandardOpenOption end)
             throws IOException {
-        try (ByteChannel unused = bothEnds(door, pipe)) {
+        // Linux opens both ends at once without waiting, and the pipe then seems to have a reader and a writer.
+        try (ByteChannel unused = door.newByteChannel(pipe, EnumSet.of(READ, WRITE))) {
             return door.newByteChannel(pipe, EnumSet.of(end));
         }
     }

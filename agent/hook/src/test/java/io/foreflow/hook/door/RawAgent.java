@@ -4,14 +4,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.protocol.Door;
+import io.foreflow.hook.protocol.Pipes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 
 /** Answers one knock, and then writes whatever bytes a test likes: those of a broken agent, or of another version. */
 public final class RawAgent implements AutoCloseable {
-    private final Invitation invitation;
+    private final Pipes pipes;
 
     public RawAgent(Path directory) throws IOException {
         Path door = Door.in(directory);
@@ -19,14 +21,18 @@ public final class RawAgent implements AutoCloseable {
         Files.setAttribute(door, "unix:mode", 0755);
         Path knocks = Files.createDirectories(door.resolve(Door.KNOCKS));
         String name = await().atMost(60, SECONDS).until(() -> knocks.toFile().list(), names -> names.length > 0)[0];
-        invitation = Invitation.make(door, name);
+        Invitation invitation = Invitation.make(door, name);
+        try (SecureDirectoryStream<Path> opened = Door.open(door)) {
+            pipes = Pipes.open(opened, Door.events(name), Door.orders(name));
+        }
+        invitation.close();
         Files.delete(knocks.resolve(name));
-        invitation.pipes().in().read(ByteBuffer.allocate(1));
+        pipes.in().read(ByteBuffer.allocate(1));
         invitation.withdraw();
     }
 
     public void write(byte[] bytes) throws IOException {
-        invitation.pipes().out().write(ByteBuffer.wrap(bytes));
+        pipes.out().write(ByteBuffer.wrap(bytes));
     }
 
     /** Sends a frame of this type, with these fields. */
@@ -41,13 +47,13 @@ public final class RawAgent implements AutoCloseable {
     /** Returns once the hook has closed its end. */
     public void awaitHangUp() throws IOException {
         ByteBuffer events = ByteBuffer.allocate(1 << 16);
-        while (invitation.pipes().in().read(events) >= 0) {
+        while (pipes.in().read(events) >= 0) {
             events.clear();
         }
     }
 
     @Override
     public void close() throws IOException {
-        invitation.pipes().close();
+        pipes.close();
     }
 }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** An agent with no policy. It writes down what it hears, asks for holds, and releases only what a test tells it to. */
@@ -43,7 +44,19 @@ public final class MockAgent implements AutoCloseable {
     private volatile boolean holding = true;
 
     MockAgent(Path directory, Duration quiet, Duration limit) throws IOException {
-        HookDoor.Terms terms = new HookDoor.Terms(quiet, limit, loop, link -> {
+        HookDoor.Loop polling = new HookDoor.Loop() {
+            @Override
+            public void execute(Runnable task) {
+                loop.execute(task);
+            }
+
+            @Override
+            public Runnable whileReadable(int descriptor, Runnable read) {
+                Future<?> reads = loop.scheduleWithFixedDelay(read, 0, 1, MILLISECONDS);
+                return () -> reads.cancel(false);
+            }
+        };
+        HookDoor.Terms terms = new HookDoor.Terms(quiet, limit, polling, link -> {
             orders = link.orders();
             renew();
             return (HookListener) Proxy.newProxyInstance(

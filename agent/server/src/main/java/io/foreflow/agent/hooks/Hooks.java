@@ -79,9 +79,9 @@ public final class Hooks {
      * @param disks the framework's local directories
      * @param stopped when to leave the directory to the next agent, which may start before this process has ended
      */
-    public HookDoor open(Path at, List<Path> disks, CompletableFuture<?> stopped) {
+    public HookDoor open(Path at, List<Path> disks, HookDoor.Loop loop, CompletableFuture<?> stopped) {
         try {
-            HookDoor door = HookDoor.open(at, terms(ServerUsers.of(disks)));
+            HookDoor door = HookDoor.open(at, terms(loop, ServerUsers.of(disks)));
             stopped.thenRun(() -> close(door));
             directory = at.toString();
             doorProblem = door::problem;
@@ -94,15 +94,15 @@ public final class Hooks {
     }
 
     /** Also meets a hook in each pod. A pod chooses its own user, so none of them is trusted. */
-    public void visit(Pods pods, CompletableFuture<?> stopped) {
-        stopped.thenRun(new Offers(pods::hookDirectories, terms(Set.of()))::close);
+    public void visit(Pods pods, HookDoor.Loop loop, CompletableFuture<?> stopped) {
+        stopped.thenRun(new Offers(pods::hookDirectories, terms(loop, Set.of()))::close);
     }
 
-    private HookDoor.Terms terms(Set<Integer> trusted) {
+    private HookDoor.Terms terms(HookDoor.Loop loop, Set<Integer> trusted) {
         return new HookDoor.Terms(
                 Duration.ofNanos(HoldLimit.QUIET_NANOS),
                 HOLD_LIMIT,
-                new Batches(timers),
+                loop,
                 link -> admit(link.orders(), link.uid(), trusted.contains(link.uid())));
     }
 
@@ -117,6 +117,7 @@ public final class Hooks {
             }
         }
         services.roundEnded();
+        session.adapter().gatherFor(isSteering() ? 0 : Session.TICK_NANOS);
     }
 
     public HookStatus status() {
@@ -182,12 +183,14 @@ public final class Hooks {
     void renew(Hook hook) {
         boolean isBusy = hook.takeRecentAnswers() >= BUSY_ANSWERS;
         boolean holds = session.isActive() && !(isBusy && session.scheduler().hasNothingToGain());
-        boolean isEager = session.mode() == Mode.OBSERVE
-                || (session.isActive()
-                        && paths.areMarked()
-                        && session.scheduler().expectsTransfers(session.nowNanos()));
+        boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
         int gatherMillis = holds ? 0 : isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         hook.orders.renew(holds, gatherMillis, paths.marksMillis(timers.nanoTime()));
+    }
+
+    /** Only a path must be chosen in the few milliseconds between a reducer's start and its requests. */
+    private boolean isSteering() {
+        return session.isActive() && paths.areMarked() && session.scheduler().expectsTransfers(session.nowNanos());
     }
 
     void letGo(Reason reason) {

@@ -41,7 +41,6 @@ final class Recovery {
     private final List<Runnable> waiting = new ArrayList<>();
     private boolean begun;
     private boolean awaited = true;
-    private int turnBlocks;
 
     Recovery(Session session, Timers timers, Allowance memory, OptionalInt owner) {
         this.session = session;
@@ -87,6 +86,7 @@ final class Recovery {
     }
 
     private void goOn() {
+        int turnBlocks = 0;
         for (Sent sent = untold.pollLast(); sent != null; sent = untold.pollLast()) {
             memory.give(sent.call.length + ENTRY_BYTES);
             int chunks = sent.chunks;
@@ -101,11 +101,11 @@ final class Recovery {
                         gaps.asked(blocks, false);
                         session.sentEarlier(blocks.subList(0, chunks));
                     }
-                    goOnLater();
+                    timers.execute(this::goOn);
                 });
                 return;
             } else if (turnBlocks >= BLOCKS_PER_TURN) {
-                goOnLater();
+                timers.execute(this::goOn);
                 return;
             }
         }
@@ -120,18 +120,9 @@ final class Recovery {
             blocks += found.size();
         }
         if (outputs.hasNext()) {
-            timers.afterIo(() -> fill(outputs));
+            timers.execute(() -> fill(outputs));
         } else {
             stopWaiting();
-        }
-    }
-
-    private void goOnLater() {
-        if (turnBlocks < BLOCKS_PER_TURN) {
-            timers.execute(this::goOn);
-        } else {
-            turnBlocks = 0;
-            timers.afterIo(this::goOn);
         }
     }
 

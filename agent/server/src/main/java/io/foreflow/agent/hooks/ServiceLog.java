@@ -92,8 +92,7 @@ public final class ServiceLog {
                 List<SentLines.Line> lines = text.stream()
                         .flatMap(line -> SentLines.parse(line).stream())
                         .toList();
-                CompletableFuture.runAsync(() -> tell(lines), hooks.timers::afterIo)
-                        .join();
+                CompletableFuture.runAsync(() -> tell(lines), hooks.timers).join();
             }
             problem = Optional.empty();
         } catch (IOException e) {

@@ -18,6 +18,7 @@ import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Schedulers;
 import io.foreflow.agent.server.pagecache.PageCache;
 import io.foreflow.agent.server.pagecache.PageProbe;
+import io.foreflow.agent.session.AgentLoop;
 import io.foreflow.agent.session.ConnectionHistory;
 import io.foreflow.agent.session.FetchCounts;
 import io.foreflow.agent.session.GuidedActs;
@@ -71,9 +72,10 @@ final class Agent {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
     private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
-    private final EventLoop loop = Network.nativeLoop("agent");
+
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final Timers timers = Timers.of(loop, stopped::completeExceptionally);
+    private final AgentLoop loop = new AgentLoop(stopped::completeExceptionally);
+    private final Timers timers = loop.timers;
     private final StatusServer statusServer = new StatusServer();
     private final AgentConfig config;
     private final Optional<StateDirectory> state;
@@ -144,7 +146,7 @@ final class Agent {
                 cache,
                 () -> marks.ifPresent(SocketMarks::clearAll),
                 actions -> Schedulers.create(config.scheduler(), topology, config.host(), actions, control, history),
-                observer -> Adapters.open(framework, timers::afterIo, observer));
+                observer -> Adapters.open(framework, timers, observer));
         this.operatorMode = new OperatorMode(state, loop, stateDisk, this::applyMode);
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
         Tables tables =
@@ -173,9 +175,10 @@ final class Agent {
         Problems problems = new Problems();
         problems.keepTrying("The saved mode is ignored", operatorMode::restore);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
-        problems.keepTrying("No hook can reach the agent", () -> hooks.open(config.hook(), framework.disks(), stopped));
+        problems.keepTrying(
+                "No hook can reach the agent", () -> hooks.open(config.hook(), framework.disks(), loop.pipes, stopped));
         framework.kubernetes().ifPresent(kubernetes -> {
-            hooks.visit(kubernetes.layout(), stopped);
+            hooks.visit(kubernetes.layout(), loop.pipes, stopped);
             kubernetes.api().ifPresent(paths.pods()::follow);
             problems.watch("Executors' addresses are not learned", paths.pods()::problem);
         });

@@ -50,7 +50,7 @@ final class SchedulerActions implements HostScheduler.Actions {
     public void load(Load load) {
         if (session.isActive()) {
             cache.load(rangeOf(load.range()), load.delayNanos())
-                    .thenAccept(outcome -> timers.afterIo(() -> loadEnded(load, outcome)));
+                    .thenAccept(outcome -> timers.execute(() -> loadEnded(load, outcome)));
         } else {
             timers.after(REFUSAL_NANOS, () -> loadEnded(load, Load.Outcome.FAILED));
         }
@@ -92,7 +92,7 @@ final class SchedulerActions implements HostScheduler.Actions {
                             new Cache.Range(
                                     output.disk(), session.adapter().fileOf(output), run.offset(), run.lengthBytes()),
                             run.delayNanos())
-                    .thenAccept(outcome -> timers.afterIo(() -> ended.accept(outcome)));
+                    .thenAccept(outcome -> timers.execute(() -> ended.accept(outcome)));
         } else {
             timers.execute(() -> ended.accept(Load.Outcome.FAILED));
         }

@@ -29,13 +29,6 @@ public final class Session {
      */
     public static final long TICK_NANOS = 40_000_000;
 
-    /** For how long news of files and logs is gathered while no transfer is to be predicted, and while all is cached too. */
-    private static final long GATHER_NANOS = 15_000_000;
-
-    private static final long CACHED_GATHER_NANOS = 40_000_000;
-    /** With less, a few running maps can fill the page cache before any of their outputs shows that. */
-    private static final long PLENTY_BYTES = 1_000_000_000;
-
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
     private static final long NO_ALARM = Long.MIN_VALUE;
@@ -219,9 +212,7 @@ public final class Session {
             longestTurn.add(nowNanos - dueNanos);
             busy.removeIf(connection -> !connection.tick());
             onTick.run();
-            boolean isRelaxed = scheduler.hasNothingToGain() && actions.memoryBytes() >= PLENTY_BYTES;
-            adapter.gatherFor(
-                    scheduler.expectsTransfers(nowNanos) ? 0 : isRelaxed ? CACHED_GATHER_NANOS : GATHER_NANOS);
+
             requestSettle();
             tickLater(onTick);
         });
@@ -242,7 +233,7 @@ public final class Session {
             return;
         }
         if (delayNanos == 0) {
-            timers.afterIo(this::settle);
+            timers.execute(this::settle);
         } else {
             settleRequested = false;
             setAlarm(delayNanos);

@@ -126,7 +126,7 @@ public final class DataNode {
                             run.end,
                             run.overtakes,
                             () -> orders.release(stream, call.chunkAt(run.end - 1)))
-                    .thenAccept(outcome -> tables.timers.afterIo(() -> loaded(run, outcome)));
+                    .thenAccept(outcome -> tables.timers.execute(() -> loaded(run, outcome)));
         }
 
         @Override

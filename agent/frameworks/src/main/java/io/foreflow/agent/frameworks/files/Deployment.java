@@ -34,6 +34,9 @@ public final class Deployment implements AutoCloseable {
     /** Of logs that were written to in the last half hour, and of their directories. */
     private static final int LOGS_MAX = 32_768;
 
+    /** Running maps fill a small page cache until the agent hears of their files. */
+    private static final long OUTPUTS_GATHER_NANOS_MAX = 15_000_000;
+
     private final List<Volume> disks;
     private final List<Volume> logs;
     private final Quota quota;
@@ -115,7 +118,7 @@ public final class Deployment implements AutoCloseable {
 
     /** See {@link io.foreflow.agent.frameworks.Adapter#gatherFor}. */
     public void gatherFor(long nanos) {
-        diskEvents.started().ifPresent(inotify -> inotify.gatherFor(nanos));
+        diskEvents.started().ifPresent(inotify -> inotify.gatherFor(Math.min(nanos, OUTPUTS_GATHER_NANOS_MAX)));
         logEvents.started().ifPresent(inotify -> inotify.gatherFor(nanos));
     }
 

@@ -135,31 +135,21 @@ final class Inotify implements AutoCloseable {
     }
 
     private void readEvents() {
-        byte[] events = new byte[32 * 1024];
+        ByteBuffer events = ByteBuffer.allocateDirect(32 * 1024).order(ByteOrder.nativeOrder());
         while (true) {
-            int length = read(events);
+            // Only a signal makes it fail.
+            int length = (int) Math.max(0, Libc.read(descriptor, events, events.capacity()));
             boolean wanted;
             synchronized (this) {
                 if (closed) {
                     Libc.close(descriptor);
                     return;
                 }
-                wanted = dispatch(ByteBuffer.wrap(events, 0, length).order(ByteOrder.nativeOrder()));
+                wanted = dispatch(events.limit(length));
             }
-            if (length < events.length / 2) {
+            if (length < events.capacity() / 2) {
                 LockSupport.parkNanos(wanted ? gatherNanos : Math.max(gatherNanos, PAUSE_NANOS));
             }
-        }
-    }
-
-    private int read(byte[] events) {
-        try {
-            return (int) Libc.read(descriptor, events, events.length);
-        } catch (LastErrorException e) {
-            if (e.getErrorCode() != Libc.EINTR) {
-                throw e;
-            }
-            return 0;
         }
     }
 

@@ -37,7 +37,7 @@ final class SlicedLoad extends Transfer {
                 : Math.max(1, bytes / pieceBytes) * pieceBytes - begunTo % Kernel.PAGE_BYTES;
         slices++;
         pages.load(range.file(), begunTo, begunTo + sizeBytes)
-                .thenAccept(outcome -> timers.afterIo(() -> sliceEnded(sizeBytes, outcome)));
+                .thenAccept(outcome -> timers.execute(() -> sliceEnded(sizeBytes, outcome)));
         begunTo += sizeBytes;
         return sizeBytes;
     }

@@ -7,13 +7,10 @@ import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.Load.Outcome;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.server.Cache.Range;
-import io.foreflow.agent.session.Timers;
+import io.foreflow.agent.session.AgentLoop;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.DefaultEventLoop;
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,9 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PageCacheTest {
     private static final int MIB = 1 << 20;
 
-    private static final EventLoop LOOP = new DefaultEventLoop(new DefaultThreadFactory("loop", true));
+    private static final AgentLoop LOOP = new AgentLoop(Throwable::printStackTrace);
 
-    private final PageCache cache = new PageCache(Timers.of(LOOP, Throwable::printStackTrace));
+    private final PageCache cache = new PageCache(LOOP.timers);
     private Path file = Path.of("");
 
     @BeforeEach
@@ -76,8 +73,7 @@ class PageCacheTest {
         DiskFiles.evict(file);
         DiskPages pages = new DiskPages(0, new AtomicLong());
         DiskOrder order = new DiskOrder(() -> 0);
-        SlicedLoad load = new SlicedLoad(
-                new Range(0, file, MIB + 1, 20 * MIB - 2), pages, order, Timers.of(LOOP, Throwable::printStackTrace));
+        SlicedLoad load = new SlicedLoad(new Range(0, file, MIB + 1, 20 * MIB - 2), pages, order, LOOP.timers);
         boolean hasMore = LOOP.submit(() -> {
                     order.tableWanted(System.nanoTime());
                     order.add(load, 0, System.nanoTime());

@@ -1,0 +1,125 @@
+package io.foreflow.agent.session;
+
+import io.foreflow.hook.door.HookDoor;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that owns an agent. Netty's own loop runs tasks for up to a second before it looks at a socket, and puts timers
+ * behind them. Here they all take turns, so that no flood of tasks makes a lease lapse.
+ */
+public final class AgentLoop extends SingleThreadIoEventLoop {
+    private static final long TURN_NANOS = 2_000_000;
+
+    public final Timers timers = new Guarded();
+    public final HookDoor.Loop pipes = new HookPipes();
+    private final Consumer<Throwable> failed;
+
+    /** A task of its {@link #timers} that throws has left the agent's state in doubt, so {@code failed} should end the agent. */
+    public AgentLoop(Consumer<Throwable> failed) {
+        super(null, new DefaultThreadFactory("agent", true), EpollIoHandler.newFactory());
+        this.failed = failed;
+    }
+
+    @Override
+    protected boolean runAllTasks(long unusedNanos) {
+        long endNanos = System.nanoTime() + TURN_NANOS;
+        boolean ranAny = false;
+        do {
+            boolean ranTimer = run(pollScheduledTask());
+            if (!run(pollTask()) && !ranTimer) {
+                break;
+            }
+            ranAny = true;
+        } while (System.nanoTime() - endNanos < 0);
+        return ranAny;
+    }
+
+    private static boolean run(@Nullable Runnable task) {
+        if (task != null) {
+            safeExecute(task);
+        }
+        return task != null;
+    }
+
+    private final class Guarded implements Timers {
+        @Override
+        public long nanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            AgentLoop.this.execute(() -> guard(task));
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {
+            schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
+        }
+
+        private void guard(Runnable task) {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                failed.accept(e);
+            }
+        }
+    }
+
+    private final class HookPipes implements HookDoor.Loop {
+        @Override
+        public void execute(Runnable task) {
+            timers.after(0, task);
+        }
+
+        @Override
+        public Runnable whileReadable(int descriptor, Runnable read) {
+            IoRegistration watch = register(new Watched(descriptor, read))
+                    .syncUninterruptibly()
+                    .getNow();
+            watch.submit(EpollIoOps.EPOLLIN);
+            return watch::cancel;
+        }
+    }
+
+    /** Each read is a task, since hundreds of hooks may be ready at once. */
+    private final class Watched implements EpollIoHandle {
+        private final FileDescriptor descriptor;
+        private final Runnable read;
+        private boolean isQueued;
+
+        Watched(int descriptor, Runnable read) {
+            this.descriptor = new FileDescriptor(descriptor);
+            this.read = read;
+        }
+
+        @Override
+        public FileDescriptor fd() {
+            return descriptor;
+        }
+
+        @Override
+        public void handle(IoRegistration watch, IoEvent event) {
+            if (!isQueued) {
+                isQueued = true;
+                timers.execute(() -> {
+                    isQueued = false;
+                    read.run();
+                });
+            }
+        }
+
+        @Override
+        public void close() {}
+    }
+}

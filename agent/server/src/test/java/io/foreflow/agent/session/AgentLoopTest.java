@@ -1,0 +1,104 @@
+package io.foreflow.agent.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.net.Network;
+import io.netty.channel.unix.FileDescriptor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class AgentLoopTest {
+    private static final int FLOOD = 100;
+
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final AgentLoop loop = new AgentLoop(failure::complete);
+    private final CompletableFuture<Integer> tasksBefore = new CompletableFuture<>();
+    private final List<FileDescriptor> opened = new ArrayList<>();
+    private int tasks;
+
+    @AfterEach
+    void stop() throws IOException {
+        Network.stop(loop);
+        for (FileDescriptor pipe : opened) {
+            pipe.close();
+        }
+    }
+
+    @Test
+    void aTimerOvertakesAFloodOfTasks() throws Exception {
+        loop.timers.execute(() -> {
+            flood();
+            loop.timers.after(0, () -> tasksBefore.complete(tasks));
+        });
+
+        assertThat(tasksBefore.get()).isZero();
+    }
+
+    @Test
+    void aTaskThatRepeatsItselfKeepsNoPipeWaiting() throws Exception {
+
+        loop.timers.execute(() -> {
+            repeatUntilHeard();
+            onReadablePipe(() -> tasksBefore.complete(tasks));
+        });
+
+        assertThat(tasksBefore.get()).isLessThan(5);
+    }
+
+    @Test
+    void hooksThatNeverFallSilentKeepNoTimerWaiting() throws Exception {
+        loop.timers.execute(() -> IntStream.range(0, FLOOD)
+                .forEach(hook -> onReadablePipe(() -> {
+                    if (tasks++ == 0) {
+                        loop.timers.after(0, () -> tasksBefore.complete(tasks));
+                    }
+                })));
+
+        assertThat(tasksBefore.get()).isOne();
+    }
+
+    @Test
+    void aTaskThatThrowsIsReported() throws Exception {
+        loop.timers.after(0, () -> {
+            throw new IllegalStateException("a mistake");
+        });
+
+        assertThat(failure.get()).hasMessage("a mistake");
+    }
+
+    private void flood() {
+        for (int task = 0; task < FLOOD; task++) {
+            loop.timers.execute(() -> tasks++);
+        }
+    }
+
+    private void repeatUntilHeard() {
+        tasks++;
+        for (long beganNanos = System.nanoTime(); System.nanoTime() - beganNanos < 2_000_000; ) {
+            Thread.onSpinWait();
+        }
+        if (!tasksBefore.isDone()) {
+            loop.timers.execute(this::repeatUntilHeard);
+        }
+    }
+
+    /** Until the test has its answer. A pipe with no writer is always ready. */
+    private void onReadablePipe(Runnable read) {
+        try {
+            FileDescriptor[] pipe = FileDescriptor.pipe();
+            pipe[1].close();
+            opened.add(pipe[0]);
+            tasksBefore.thenRun(loop.pipes.whileReadable(pipe[0].intValue(), read));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
