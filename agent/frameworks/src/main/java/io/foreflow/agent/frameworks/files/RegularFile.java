@@ -44,7 +44,10 @@ public final class RegularFile implements AutoCloseable {
         event.commit();
         int descriptor = -1;
         try {
-            descriptor = openWithoutLinks(path.toAbsolutePath(), Libc.O_NONBLOCK);
+            descriptor = Libc.openWithoutLinks(path.toString(), Libc.O_NONBLOCK | Libc.O_CLOEXEC);
+            if (descriptor < 0) {
+                descriptor = openByNames(path.toAbsolutePath(), Libc.O_NONBLOCK);
+            }
             var opened = Files.readAttributes(Path.of("/proc/self/fd/" + descriptor), BasicFileAttributes.class);
             if (!opened.isRegularFile()) {
                 throw new IOException("it is not a regular file");
@@ -60,13 +63,13 @@ public final class RegularFile implements AutoCloseable {
         ROOTS.add(root);
     }
 
-    /** One name at a time, since {@code openat2} needs Linux 5.6. */
-    private static int openWithoutLinks(Path path, int flags) {
+    /** Several times slower, but it works on any Linux, follows the operator's links, and says why it fails. */
+    private static int openByNames(Path path, int flags) {
         Path parent = path.getParent();
         if (parent == null || ROOTS.contains(path)) {
             return Libc.open(path.toString(), flags | Libc.O_CLOEXEC);
         }
-        int directory = openWithoutLinks(parent, Libc.O_PATH);
+        int directory = openByNames(parent, Libc.O_PATH);
         try {
             return Libc.openat(directory, String.valueOf(path.getFileName()), flags | Libc.O_NOFOLLOW | Libc.O_CLOEXEC);
         } finally {
