@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** What Linux says of another process. */
+/** What Linux says of a process. */
 public final class ProcessState {
     private ProcessState() {}
 
@@ -17,6 +17,16 @@ public final class ProcessState {
                     .contains("\nState:\tZ");
         } catch (IOException gone) {
             return false;
+        }
+    }
+
+    /** How long the calling thread has ever been ready to run and had no core, or 0 if Linux does not count that. */
+    public static long coreWaitNanos() {
+        try {
+            return Long.parseLong(
+                    Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1)[1]);
+        } catch (IOException uncounted) {
+            return 0;
         }
     }
 }

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Makes the hooks on this host a source for the session, and keeps their leases. The event loop owns it. */
@@ -50,6 +51,7 @@ public final class Hooks {
 
     private final Set<Hook> connected = new CopyOnWriteArraySet<>();
     private final Map<String, Long> letGo = new TreeMap<>();
+    private final Starvation starvation;
     private final Allowance heap;
     /** Jobs together get half, and one user's a third of that, so that a shuffle service always has room. */
     private final Allowance guestsHeap;
@@ -60,7 +62,9 @@ public final class Hooks {
     private volatile Supplier<Optional<String>> doorProblem = Optional::empty;
     private long refusedStreams;
 
-    public Hooks(Session session, Timers timers, Paths paths, Tables tables, long heapBytes) {
+    public Hooks(
+            Session session, Timers timers, Paths paths, Tables tables, long heapBytes, LongSupplier coreWaitNanos) {
+        this.starvation = new Starvation(coreWaitNanos, timers.nanoTime());
         this.session = session;
         this.timers = timers;
         this.paths = paths;
@@ -182,7 +186,9 @@ public final class Hooks {
      */
     void renew(Hook hook) {
         boolean isBusy = hook.takeRecentAnswers() >= BUSY_ANSWERS;
-        boolean holds = session.isActive() && !(isBusy && session.scheduler().hasNothingToGain());
+        boolean holds = session.isActive()
+                && !starvation.isStarved(timers.nanoTime())
+                && !(isBusy && session.scheduler().hasNothingToGain());
         boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
         int gatherMillis = holds ? 0 : isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         hook.orders.renew(holds, gatherMillis, paths.marksMillis(timers.nanoTime()));

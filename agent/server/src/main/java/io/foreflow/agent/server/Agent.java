@@ -41,6 +41,7 @@ import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
+import io.foreflow.linux.ProcessState;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.client.AgentClient;
 import io.foreflow.wire.Advice;
@@ -151,8 +152,8 @@ final class Agent {
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
         Tables tables =
                 Tables.ofThisHost(session, timers, cache, config.scheduler().readAhead(), statusServer.metrics());
-        this.hooks =
-                new Hooks(session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3);
+        this.hooks = new Hooks(
+                session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3, ProcessState::coreWaitNanos);
         this.serviceLog = config.serviceLog().map(file -> new ServiceLog(file, hooks));
         this.fileAccess = new FileAccess(AgentUser.ofThisProcess(), hooks::servers);
         paths.follow(topology);

@@ -54,6 +54,7 @@ final class HookedHost {
     final List<Cache.Range> pendingDrops = new ArrayList<>();
 
     long leaseLeftNanos;
+    long coreWaitNanos;
     final SocketMarks marks = new SocketMarks(new CodePoints(2, 1), now -> leaseLeftNanos, now -> {});
     final Session session = new Session(timers, 0, new Pages(), marks::clearAll, this::overheard, ToyCalls::new);
     final ToyCalls calls = (ToyCalls) session.adapter();
@@ -63,7 +64,7 @@ final class HookedHost {
         Paths paths = new Paths(0, () -> Optional.of(marks), now -> leaseLeftNanos);
         paths.follow(TOPOLOGY);
         Tables tables = Tables.ofThisHost(session, timers, new Pages(), true, new SimpleMeterRegistry());
-        hooks = new Hooks(session, timers, paths, tables, HEAP_BYTES);
+        hooks = new Hooks(session, timers, paths, tables, HEAP_BYTES, () -> coreWaitNanos);
         session.start(hooks::tick);
         timers.every(SocketMarks.REVIEW_NANOS, () -> marks.review(timers.nanoTime()));
     }

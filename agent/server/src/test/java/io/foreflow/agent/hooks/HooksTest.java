@@ -254,4 +254,21 @@ class HooksTest {
         assertThat(host.hooks.problem().orElseThrow()).contains("not set to watch");
         assertThat(host.hooks.status().working()).isZero();
     }
+
+    @Test
+    void anAgentThatIsShortOfCoresHoldsNothingUntilItHasThemAgain() {
+        assertThat(holdsAfterWaiting(40, 60)).as("on a host that is only busy").isTrue();
+        assertThat(holdsAfterWaiting(75, 2)).as("as in a start").isTrue();
+        assertThat(holdsAfterWaiting(90, 2)).isFalse();
+        assertThat(holdsAfterWaiting(40, 2)).as("before it has caught up").isFalse();
+        assertThat(holdsAfterWaiting(0, 2)).isTrue();
+    }
+
+    private boolean holdsAfterWaiting(int percent, int seconds) {
+        for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+            host.coreWaitNanos += percent * 1_000_000L;
+            host.timers.passMillis(100);
+        }
+        return server.nextRenewal().hold();
+    }
 }
