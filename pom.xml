@@ -273,6 +273,8 @@
                 </path>
               </annotationProcessorPaths>
               <compilerArgs>
+                <!-- Otherwise each concatenation generates classes at its first use, which may be on an event loop. -->
+                <arg>-XDstringConcat=inline</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>${errorprone} ${nullaway}</arg>
