@@ -147,8 +147,10 @@ class ArchiveIT {
                         .waitFor())
                 .isZero();
         Files.copy(home.resolve("examples/topology.yaml"), etc.resolve("topology.yaml"));
+        int port = freePorts.next();
         Files.writeString(
-                etc.resolve("agent.yaml"), "{host: 0, topology: topology.yaml, hook: hook, framework: {disks: [.]}}");
+                etc.resolve("agent.yaml"),
+                "{host: 0, topology: topology.yaml, hook: hook, framework: {disks: [.]}, status: " + port + "}");
         ProcessBuilder agent = foreflow("agent", "--config", "agent.yaml");
         agent.command().set(0, copy.resolve("foreflow").toString());
         agent.environment().put("JAVA_HOME", System.getProperty("java.home"));
@@ -160,6 +162,16 @@ class ArchiveIT {
                 .pollInterval(Duration.ofSeconds(2))
                 .until(() -> new String(agent.start().getInputStream().readAllBytes(), UTF_8)
                         .contains("AgentCommand source: shared objects file"));
+
+        // What the first agent needs only later is added, as are the classes that serve fetches.
+        try (StatusClient client = new StatusClient(Network.PLAIN, Duration.ofMinutes(1))) {
+            client.get(Address.loopback(port), "/metrics").join();
+        }
+        agent.environment().put("FOREFLOW_JAVA_OPTS", "-XX:+PrintSharedArchiveAndExit");
+        await().atMost(Duration.ofMinutes(3))
+                .pollInterval(Duration.ofSeconds(2))
+                .until(() -> new String(agent.start().getInputStream().readAllBytes(), UTF_8)
+                        .contains("io.netty.handler.codec.http.DefaultFullHttpResponse"));
 
         // Any other program would have to be read from a disk, which may be thrashing.
         agent.environment().putAll(Map.of("PATH", "/nowhere", "FOREFLOW_JAVA_OPTS", ""));
