@@ -130,7 +130,7 @@ final class DiskTurns implements DiskGate.Valve {
         // Memory may be free by the end of the loads, and the server's short reads would each wait behind them.
         if (cache.budget.isSpent()
                 || (waiter.large
-                        && (readAhead.loadsFirst(waiter) || (readAhead.isLong(waiter) && !waiter.overdue))
+                        && (readAhead.loadsFirst(waiter) || (readAhead.isLong(waiter) && !waiter.turn.isOverdue()))
                         && gates.of(waiter.output.disk).loadingBytes() > 0)) {
             return false;
         }
@@ -206,7 +206,7 @@ final class DiskTurns implements DiskGate.Valve {
 
     private void load(Block range, @Nullable Read waiter, long nowNanos) {
         LocalOutput output = Objects.requireNonNull(inventory.find(range.output()));
-        if (waiter != null && waiter.keepsAlive) {
+        if (waiter != null && waiter.turn.keepsAlive()) {
             gates.of(output.disk).queue.keepAlives.readWith(Math.max(0, range.sizeBytes() - waiter.sizeBytes));
         }
         long rank = Math.min(guide.rankOf(output.shuffle, range.firstPartition()), DiskGate.urgencyOf(waiter));

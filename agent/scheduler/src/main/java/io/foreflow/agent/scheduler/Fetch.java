@@ -4,7 +4,6 @@ import io.foreflow.agent.scheduler.fetch.ConnectionQueue;
 import io.foreflow.agent.scheduler.fetch.Read;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.Steering.Basis;
 import org.jspecify.annotations.Nullable;
 
 /** One request for one block, as the serving host sees it. Callers extend it with state of their own. */
@@ -53,19 +52,19 @@ public class Fetch {
 
     /** Whether it was sent from the cache. That is known once it has been released. */
     public final boolean wasReadAhead() {
-        return read == null ? wasReadAhead : read.wasReadAhead;
+        return read == null ? wasReadAhead : read.wasReadAhead();
     }
 
     /** Whether it waits at a gate, in a place that a controller chose. */
     public final boolean waitsOnLeadersWord() {
         return read != null
-                && read.stage == Read.Stage.WAITING
-                && (read.basis != Basis.DEFAULT || read.priority > 0 || read.braked);
+                && read.stage() == Read.Stage.WAITING
+                && (read.course.isGuided() || read.course.priority() > 0 || read.course.isBraked());
     }
 
     /** Whether a controller wants it held even at an idle disk. */
     public final boolean isBraked() {
-        return read != null && read.braked;
+        return read != null && read.course.isBraked();
     }
 
     /** The reducer's host, or {@link #UNKNOWN_HOST} if the topology does not list it. */

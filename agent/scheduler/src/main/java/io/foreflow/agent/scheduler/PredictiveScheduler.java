@@ -281,7 +281,7 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void heldBack(Fetch fetch, boolean held, long nowNanos) {
         Read read = fetch.read;
-        if (read != null && read.stage == Read.Stage.RUNNING && read.heldBack != held) {
+        if (read != null && read.stage() == Read.Stage.RUNNING && read.heldBack != held) {
             gates.touch(read.output.disk).heldBack(read, held, nowNanos);
         }
     }

@@ -258,7 +258,7 @@ public final class RunningHost extends CacheHost {
                 .flatMap(reader -> reader.open.stream())
                 .map(pull -> pull.read)
                 .collect(Collectors.groupingBy(
-                        read -> read.stage + (read.heldBack ? " held back" : ""),
+                        read -> read.stage() + (read.heldBack ? " held back" : ""),
                         Collectors.summarizingLong(read -> read.sizeBytes)));
         return memoryBytes + " bytes of memory, " + scheduler.cacheCounts() + ", " + scheduler.disks() + ", " + stages;
     }

@@ -294,11 +294,10 @@ public final class Fetches {
         read.stage = stage;
         if (wasMiss && !read.isMiss()) {
             gates.of(read.output.disk).queue.misses.remove(read);
-            steerer.setWaiting(read, false);
+
         } else if (!wasMiss && read.isMiss()) {
-            read.measureTurn();
-            gates.of(read.output.disk).queue.misses.add(read);
-            steerer.setWaiting(read, true);
+
+            gates.of(read.output.disk).queue.addMiss(read);
         }
         if (stage == Read.Stage.WAITING) {
             guide.apply(read);

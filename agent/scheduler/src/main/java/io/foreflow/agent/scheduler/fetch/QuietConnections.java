@@ -71,7 +71,7 @@ final class QuietConnections {
         return reads.stream()
                 .filter(read -> read.stage == Read.Stage.WAITING
                         && quietNanos >= Deadlines.quietNanos((double) read.sizeBytes / seekBytes)
-                        && (!read.braked || quietNanos >= Deadlines.BRAKE_NANOS))
+                        && (!read.course.isBraked() || quietNanos >= Deadlines.BRAKE_NANOS))
                 .min(Comparator.<Read, Boolean>comparing(read -> isStill(read, nowNanos))
                         .thenComparingLong(read -> read.sizeBytes))
                 .orElse(null);

@@ -2,21 +2,20 @@ package io.foreflow.agent.scheduler.fetch;
 
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.disk.DiskStream;
-import io.foreflow.agent.scheduler.gate.DiskQueue;
-import io.foreflow.agent.scheduler.gate.Pacing;
+import io.foreflow.agent.scheduler.gate.Turn;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import io.foreflow.agent.scheduler.order.Course;
 import io.foreflow.agent.scheduler.readahead.LongReads;
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.StandingPlans;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** The scheduler's state for one fetch, from its request to its end. */
+/** The scheduler's state for one fetch, from its request to its end. Only {@link Fetches} changes what names no other owner. */
 public final class Read extends DiskStream {
     public static final long UNANNOUNCED = -1;
 
-    /** Who has it. Only {@link Fetches} changes this. */
+    /** Who has it. */
     public enum Stage {
         /** A hit that waits for its turn on its connection. */
         QUEUED,
@@ -43,59 +42,32 @@ public final class Read extends DiskStream {
 
     public final int endPartition;
     public final long arrivedNanos;
-    /** How many fetches arrived before it. Only {@link Fetches} changes this. */
-    public long serial;
+    /** How many fetches arrived before it. */
+    long serial;
 
-    public Stage stage = Stage.QUEUED;
+    Stage stage = Stage.QUEUED;
     /** Where it stands on its connection. Only {@link ConnectionQueue} changes this. */
     int line = ConnectionQueue.NO_LINE;
 
-    public long sentBytes;
+    long sentBytes;
     /** Present while {@link LongReads}, which alone changes it, reads its block. */
     public LongReads.@Nullable Window window;
 
-    public long releasedNanos;
-    public boolean wasReadAhead;
+    long releasedNanos;
+    boolean wasReadAhead;
     /** Its caller has let it go, though its disk had no place for it. */
     boolean reachedLastLimit;
 
     /** When it arrived, or last made progress. */
-    public long activeNanos;
+    long activeNanos;
 
     // What Predictor knows.
     public long sequence = UNANNOUNCED;
     /** It had been announced when it was requested. */
     public boolean predicted;
 
-    // What Guide has decided, besides its rank.
-    public Steering.Basis basis = Steering.Basis.DEFAULT;
-    public int label = Steering.HASHED;
-    public int priority;
-    /** Its shuffle is getting too far ahead of its slowest disk, so it waits a while even at an idle one. */
-    public boolean braked;
-
-    // What DiskQueue has decided.
-    /** It has waited so long that it goes before everything else. */
-    public boolean overdue;
-
-    /** Its connection is quiet, and it has been given a turn for that. */
-    public boolean keepsAlive;
-
-    /** The rank by which {@link DiskQueue} has sorted it. */
-    public long queuedRank;
-
-    /** What its turn at the disk takes, as of when it was found to be a miss. */
-    public long turnSeeks;
-
-    /** Its class is at least this urgent, whatever its own. Only {@link Pacing} changes this. */
-    public int liftedPriority = Pacing.NOT_LIFTED;
-
-    // Where Stalls last looked at it.
-    public long movedNanos;
-    public long movedBytes;
-
-    /** What the caller was last told. */
-    public Steering steering = Steering.DEFAULT;
+    public final Course course = new Course();
+    public final Turn turn = new Turn();
 
     public Read(
             Fetch fetch, ConnectionQueue connection, long stream, LocalOutput output, long largeBytes, long nowNanos) {
@@ -109,15 +81,32 @@ public final class Read extends DiskStream {
         this.activeNanos = nowNanos;
     }
 
-    boolean isHeld() {
-        return stage != Stage.RUNNING && stage != Stage.CACHED && stage != Stage.ENDED;
+    public long serial() {
+        return serial;
     }
 
-    /** Call it when it is found to be a miss. A block that is asked for together with a neighbour shares its seek. */
-    void measureTurn() {
-        turnSeeks = output.isAskedFor(endPartition) || (firstPartition > 0 && output.isAskedFor(firstPartition - 1))
-                ? 0
-                : 1;
+    public Stage stage() {
+        return stage;
+    }
+
+    public long sentBytes() {
+        return sentBytes;
+    }
+
+    public long releasedNanos() {
+        return releasedNanos;
+    }
+
+    public long activeNanos() {
+        return activeNanos;
+    }
+
+    public boolean wasReadAhead() {
+        return wasReadAhead;
+    }
+
+    boolean isHeld() {
+        return stage != Stage.RUNNING && stage != Stage.CACHED && stage != Stage.ENDED;
     }
 
     /** Whether it is held, and its disk has yet to be asked for it. */
@@ -134,7 +123,7 @@ public final class Read extends DiskStream {
     }
 
     public long tier() {
-        return basis == Steering.Basis.DEFAULT ? 0 : rank >>> StandingPlans.TIER_SHIFT;
+        return course.isGuided() ? rank >>> StandingPlans.TIER_SHIFT : 0;
     }
 
     public Block block() {

@@ -4,10 +4,9 @@ import io.foreflow.agent.scheduler.fetch.Read;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What one disk has yet to read for some held fetches. It is summed by the second in which they arrived, so that judging
@@ -24,14 +23,16 @@ public final class Backlog {
     private static final class Work {
         long bytes;
         long seeks;
-        final Set<Read> reads = new ReferenceLinkedOpenHashSet<>(1);
+        int count;
 
         void add(Read read, int sign) {
+            count += sign;
             bytes += sign * read.sizeBytes;
-            seeks += sign * read.turnSeeks;
+            seeks += sign * read.turn.seeks;
         }
     }
 
+    public final NavigableSet<Read> reads = new TreeSet<>(Read.BY_ARRIVAL);
     private final Cost cost;
     private final Long2ObjectSortedMap<Work> bySecond = new Long2ObjectAVLTreeMap<>();
     private final Work all = new Work();
@@ -42,7 +43,7 @@ public final class Backlog {
 
     public void add(Read read) {
         Work work = bySecond.computeIfAbsent(secondOf(read), second -> new Work());
-        work.reads.add(read);
+        reads.add(read);
         work.add(read, 1);
         all.add(read, 1);
     }
@@ -51,24 +52,15 @@ public final class Backlog {
         all.add(read, -1);
         Work work = bySecond.get(secondOf(read));
         work.add(read, -1);
-        work.reads.remove(read);
-        if (work.reads.isEmpty()) {
+        reads.remove(read);
+        if (work.count == 0) {
             bySecond.remove(secondOf(read));
         }
     }
 
-    /** The first few to have arrived, to within a second. */
-    public List<Read> oldest() {
-        List<Read> oldest = new ArrayList<>();
-        for (Work work : bySecond.values()) {
-            for (Read read : work.reads) {
-                if (oldest.size() == DiskQueue.CHOICES_MAX) {
-                    return oldest;
-                }
-                oldest.add(read);
-            }
-        }
-        return oldest;
+    /** The first few to have arrived. */
+    public Stream<Read> oldest() {
+        return reads.stream().limit(DiskQueue.CHOICES_MAX);
     }
 
     /** The time that all of it needs. */

@@ -234,7 +234,7 @@ public final class DiskGate {
 
     /** The rank that a fetch lends to the loads that are made in its turn. */
     public static long urgencyOf(@Nullable Read waiter) {
-        return waiter == null ? Long.MAX_VALUE : waiter.keepsAlive ? KEEP_ALIVE_RANK : Pacing.rankOf(waiter);
+        return waiter == null ? Long.MAX_VALUE : waiter.turn.keepsAlive ? KEEP_ALIVE_RANK : Pacing.rankOf(waiter);
     }
 
     /** Begins a load, or else a stream, unless the disk has enough to do that is as urgent. Returns whether it has. */
@@ -358,7 +358,7 @@ public final class DiskGate {
     private boolean standsStill(DiskStream stream) {
         return mayOverfill
                 && stream instanceof Read read
-                && Math.min(gaveNanos - read.activeNanos, gaveNanos - read.releasedNanos) >= UNUSED_NANOS;
+                && Math.min(gaveNanos - read.activeNanos(), gaveNanos - read.releasedNanos()) >= UNUSED_NANOS;
     }
 
     private boolean isSilent(long nowNanos) {

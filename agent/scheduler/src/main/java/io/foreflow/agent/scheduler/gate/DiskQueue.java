@@ -25,13 +25,13 @@ public final class DiskQueue {
     private static final int LOWER_TIER_TURNS = 3;
 
     /** Of equals, earlier reducers go first. They end sooner, and free their slots and what is held for them. */
-    private static final Comparator<Read> BY_URGENCY = (one, other) -> one.queuedRank != other.queuedRank
-            ? Long.compare(one.queuedRank, other.queuedRank)
+    private static final Comparator<Read> BY_URGENCY = (one, other) -> one.turn.queuedRank != other.turn.queuedRank
+            ? Long.compare(one.turn.queuedRank, other.turn.queuedRank)
             : one.firstPartition != other.firstPartition
                     ? Integer.compare(one.firstPartition, other.firstPartition)
                     : Read.BY_ARRIVAL.compare(one, other);
 
-    public final NavigableSet<Read> reads = new TreeSet<>(Read.BY_ARRIVAL);
+    public final NavigableSet<Read> reads;
 
     // Each waiter is in one of these too.
     private final NavigableSet<Read> unbraked = new TreeSet<>(BY_URGENCY);
@@ -63,19 +63,28 @@ public final class DiskQueue {
         this.profile = profile;
         this.firstCome = firstCome;
         waiting = new Backlog(this::nanosFor);
+        reads = waiting.reads;
         misses = new Backlog(this::nanosFor);
         keepAlives = new KeepAlives(this::nanosFor, seekBytes);
     }
 
+    /** A block that is asked for together with a neighbour shares its seek. */
+    public void addMiss(Read read) {
+        boolean hasNeighbour = read.output.isAskedFor(read.endPartition)
+                || (read.firstPartition > 0 && read.output.isAskedFor(read.firstPartition - 1));
+        read.turn.seeks = hasNeighbour ? 0 : 1;
+        misses.add(read);
+    }
+
     public void add(Read read) {
-        reads.add(read);
+
         waiting.add(read);
         place(read);
         bytes += read.sizeBytes;
     }
 
     public void remove(Read read) {
-        reads.remove(read);
+
         waiting.remove(read);
         unplace(read);
         keepAlives.served(read);
@@ -84,15 +93,15 @@ public final class DiskQueue {
 
     /** Its rank or its brake may have changed. */
     public void reorder(Read read) {
-        if (read.rank != read.queuedRank || read.braked != braked.contains(read)) {
+        if (read.rank != read.turn.queuedRank || read.course.isBraked() != braked.contains(read)) {
             unplace(read);
             place(read);
         }
     }
 
     private void place(Read read) {
-        read.queuedRank = read.rank;
-        (read.braked ? braked : unbraked).add(read);
+        read.turn.queuedRank = read.rank;
+        (read.course.isBraked() ? braked : unbraked).add(read);
     }
 
     private void unplace(Read read) {
@@ -112,26 +121,27 @@ public final class DiskQueue {
         }
         endBrakes(nowNanos);
         Read best = unbraked.isEmpty() ? null : unbraked.first();
-        oldest.overdue = oldest.overdue || (best != null && makesOverdue(best, oldest, nowNanos));
+        oldest.turn.overdue = oldest.turn.overdue || (best != null && makesOverdue(best, oldest, nowNanos));
         // A small job's short block costs overdue fetches next to nothing.
-        if (oldest.overdue && best != null && !best.large && best.rank < oldest.rank) {
+        if (oldest.turn.overdue && best != null && !best.large && best.rank < oldest.rank) {
             keepAlives.addFirst(best);
         }
-        Read keepAlive = keepAlives.next(oldest.overdue, nowNanos);
+        Read keepAlive = keepAlives.next(oldest.turn.overdue, nowNanos);
         if (keepAlive != null) {
-            keepAlive.keepsAlive = true;
+            keepAlive.turn.keepsAlive = true;
             return keepAlive;
         }
-        if (oldest.overdue && isSwamped(oldest, nowNanos)) {
-            Read least = oldest().min(Comparator.comparingLong(read -> read.connection.heldBytes()))
+        if (oldest.turn.overdue && isSwamped(oldest, nowNanos)) {
+            Read least = waiting.oldest()
+                    .min(Comparator.comparingLong(read -> read.connection.heldBytes()))
                     .orElseThrow();
-            least.overdue = true;
+            least.turn.overdue = true;
             return least;
         }
         boolean goesEarly = best != null
                 && (double) (nowNanos - oldest.arrivedNanos) + 2 * nanos() > Deadlines.OVERDUE_NANOS
                 && isTurnOfTier(oldest.tier(), best);
-        return oldest.overdue || goesEarly || (best != null && shutsOutAStream(best, nowNanos)) ? oldest : best;
+        return oldest.turn.overdue || goesEarly || (best != null && shutsOutAStream(best, nowNanos)) ? oldest : best;
     }
 
     /**
@@ -149,9 +159,9 @@ public final class DiskQueue {
     private boolean shutsOutAStream(Read best, long nowNanos) {
         double nanos = nanosFor(best.sizeBytes, 1);
         return nanos > Deadlines.QUIET_NANOS
-                && misses.oldest().stream()
-                        .anyMatch(older -> older.serial < best.serial
-                                && older.stage == Read.Stage.BLOCKED
+                && misses.oldest()
+                        .anyMatch(older -> older.serial() < best.serial()
+                                && older.stage() == Read.Stage.BLOCKED
                                 && (double) (nowNanos - older.arrivedNanos) + nanos > Deadlines.OVERDUE_NANOS);
     }
 
@@ -185,12 +195,7 @@ public final class DiskQueue {
 
     /** The most urgent waiters, and then the oldest. Some come twice. */
     Stream<Read> choices() {
-        return Stream.concat(unbraked.stream().limit(CHOICES_MAX), oldest());
-    }
-
-    /** The oldest waiters, in order of arrival. */
-    Stream<Read> oldest() {
-        return reads.stream().limit(CHOICES_MAX);
+        return Stream.concat(unbraked.stream().limit(CHOICES_MAX), waiting.oldest());
     }
 
     @Nullable

@@ -65,7 +65,7 @@ public final class KeepAlives {
     /** It has left the gate, whether out of turn or not. */
     void served(Read read) {
         if (remove(read)) {
-            savedNanos = Math.max(Math.min(0, savedNanos), savedNanos - (read.keepsAlive ? nanosFor(read) : 0));
+            savedNanos = Math.max(Math.min(0, savedNanos), savedNanos - (read.turn.keepsAlive ? nanosFor(read) : 0));
             bytesForEach += (read.sizeBytes + seekBytes) / (ends.size() + 1);
         }
     }

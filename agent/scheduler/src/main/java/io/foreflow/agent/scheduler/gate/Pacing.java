@@ -27,7 +27,7 @@ public final class Pacing {
     void update(@Nullable Read blocked, long nowNanos) {
         for (int i = 0; i < running.size(); i++) {
             if (running.get(i) instanceof Read read) {
-                read.liftedPriority = stalls.isSuspect(read) || isSilent(read, nowNanos) ? 0 : NOT_LIFTED;
+                read.turn.liftedPriority = stalls.isSuspect(read) || isSilent(read, nowNanos) ? 0 : NOT_LIFTED;
             }
         }
         if (blocked != null) {
@@ -51,23 +51,23 @@ public final class Pacing {
             }
         }
         if (nearest != null) {
-            nearest.liftedPriority =
-                    Math.min(nearest.liftedPriority, isSilent(blocked, nowNanos) ? 0 : blocked.priority);
+            nearest.turn.liftedPriority =
+                    Math.min(nearest.turn.liftedPriority, isSilent(blocked, nowNanos) ? 0 : blocked.course.priority());
         }
     }
 
     static long rankOf(DiskStream stream) {
-        return stream instanceof Read read && read.overdue ? OVERDUE_RANK : stream.rank;
+        return stream instanceof Read read && read.turn.overdue ? OVERDUE_RANK : stream.rank;
     }
 
     /** For a fetch that is at no gate. */
     public static void liftIfSilent(Read read, long nowNanos) {
-        read.liftedPriority = isSilent(read, nowNanos) ? 0 : NOT_LIFTED;
+        read.turn.liftedPriority = isSilent(read, nowNanos) ? 0 : NOT_LIFTED;
     }
 
     /** Whether it, or a fetch behind it, has gone without payload for too long. */
     private static boolean isSilent(Read read, long nowNanos) {
-        return read.overdue
+        return read.turn.overdue
                 || read.connection.quietNanos(nowNanos) > Deadlines.SILENT_NANOS
                 || read.connection.holdsOverdue(nowNanos);
     }

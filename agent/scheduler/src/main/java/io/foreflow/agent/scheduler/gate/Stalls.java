@@ -4,7 +4,6 @@ import io.foreflow.agent.scheduler.disk.DiskStream;
 import io.foreflow.agent.scheduler.fetch.Deadlines;
 import io.foreflow.agent.scheduler.fetch.Read;
 import io.foreflow.agent.scheduler.inventory.LocalShuffle;
-import io.foreflow.common.model.Steering;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.Comparator;
@@ -64,18 +63,18 @@ final class Stalls {
     }
 
     static void mark(Read read, long nowNanos) {
-        read.movedNanos = nowNanos;
-        read.movedBytes = read.sentBytes;
+        read.turn.movedNanos = nowNanos;
+        read.turn.movedBytes = read.sentBytes();
     }
 
     /** Returns whether a stalled stream is moving again. */
     boolean progressed(Read read, long nowNanos) {
         if (stalled.isEmpty() || !stalled.contains(read)) {
             return false;
-        } else if (nowNanos - read.movedNanos > SECOND_NANOS) {
+        } else if (nowNanos - read.turn.movedNanos > SECOND_NANOS) {
             mark(read, nowNanos);
         }
-        return read.sentBytes - read.movedBytes >= 2 * crawlBytesPerSecond && stalled.remove(read);
+        return read.sentBytes() - read.turn.movedBytes >= 2 * crawlBytesPerSecond && stalled.remove(read);
     }
 
     void ended(Read read) {
@@ -127,7 +126,8 @@ final class Stalls {
 
     /** Whether it is lifted. That ends as soon as it has shown that it can move, since it slows more urgent jobs. */
     boolean isSuspect(Read read) {
-        return suspects.contains(read) && (read.sentBytes - read.movedBytes) * LIFT_DIVISOR < crawlBytesPerSecond;
+        return suspects.contains(read)
+                && (read.sentBytes() - read.turn.movedBytes) * LIFT_DIVISOR < crawlBytesPerSecond;
     }
 
     /** A waiter that may start although the disk is full, given the one that is next. */
@@ -157,7 +157,8 @@ final class Stalls {
     private static boolean mayHaveStalled(List<DiskStream> running, long nowNanos) {
         return running.stream().allMatch(stream -> stream instanceof Read read && isInTopClass(read))
                 || running.stream()
-                        .allMatch(stream -> stream instanceof Read read && nowNanos - read.activeNanos >= SILENT_NANOS);
+                        .allMatch(
+                                stream -> stream instanceof Read read && nowNanos - read.activeNanos() >= SILENT_NANOS);
     }
 
     private Set<Read> crawling(List<DiskStream> running, long nowNanos) {
@@ -192,14 +193,14 @@ final class Stalls {
     }
 
     static boolean isInTopClass(Read read) {
-        return read.basis == Steering.Basis.DEFAULT || read.priority == 0;
+        return !read.course.isGuided() || read.course.priority() == 0;
     }
 
     /** A stream that has only just begun counts as fast. */
     private static double bytesPerSecond(Read read, long nowNanos) {
-        long nanos = nowNanos - read.movedNanos;
+        long nanos = nowNanos - read.turn.movedNanos;
         return nanos < SECOND_NANOS / 2
                 ? Double.POSITIVE_INFINITY
-                : (double) (read.sentBytes - read.movedBytes) * SECOND_NANOS / nanos;
+                : (double) (read.sentBytes() - read.turn.movedBytes) * SECOND_NANOS / nanos;
     }
 }

@@ -105,16 +105,16 @@ public final class Guide {
 
     public void apply(Read read) {
         StandingPlan plan = planInForce();
-        read.basis = Basis.DEFAULT;
-        read.label = Steering.HASHED;
+        read.course.basis = Basis.DEFAULT;
+        read.course.label = Steering.HASHED;
         if (plan == null) {
             order(read, ownRankOf(read.output.shuffle), 0, false);
             return;
         }
         if (read.large) {
-            read.basis =
+            read.course.basis =
                     followsAssignments && read.sequence != Read.UNANNOUNCED ? Basis.ASSIGNMENT : Basis.STANDING_PLAN;
-            read.label = labelOf(read, plan);
+            read.course.label = labelOf(read, plan);
         }
         long row = StandingPlans.rowOf(plan, read.output.shuffle.id.key(), read.firstPartition);
         if (row == StandingPlans.ABSENT) {
@@ -126,8 +126,8 @@ public final class Guide {
 
     private static void order(Read read, long rank, int priority, boolean braked) {
         read.rank = rank;
-        read.priority = priority;
-        read.braked = braked && read.large;
+        read.course.priority = priority;
+        read.course.braked = braked && read.large;
     }
 
     /** Tells the controller that a read has started, if it is fast and long enough to be worth a second choice of path. */
@@ -152,7 +152,7 @@ public final class Guide {
             return Steering.HASHED;
         }
         int chosen = announcements.chosenLabel(read.sequence);
-        long name = read.sequence == Read.UNANNOUNCED ? ~read.serial : read.sequence;
+        long name = read.sequence == Read.UNANNOUNCED ? ~read.serial() : read.sequence;
         return chosen != Announcements.UNCHOSEN
                 ? chosen
                 : Labels.of(plan, rack, topology.rackOf(read.fetch.destination()), host, name);

@@ -11,11 +11,12 @@ import io.foreflow.common.model.Steering;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Tells the caller each released fetch's path and class, whenever either changes. */
 public final class Steerer {
@@ -31,8 +32,6 @@ public final class Steerer {
 
     /** The open fetches that are transfers. Several may be pieces of one. */
     private final Long2ObjectMap<List<Read>> bySequence = new Long2ObjectOpenHashMap<>();
-
-    private final NavigableSet<Read> misses = new TreeSet<>(Read.BY_ARRIVAL);
 
     public long moves;
 
@@ -95,41 +94,42 @@ public final class Steerer {
     }
 
     private Chore reviseMisses() {
-        return Chore.over(misses, (read, nowNanos) -> {
-            chores.budget.spend(REVISION_STEPS);
-            revise(read);
-        });
-    }
-
-    /** It has begun, or ceased, to wait for its disk or its connection. */
-    public void setWaiting(Read read, boolean waits) {
-        if (waits) {
-            misses.add(read);
-        } else {
-            misses.remove(read);
-        }
+        Queue<Chore> walks = gates.all.stream()
+                .map(gate -> Chore.over(gate.queue.misses.reads, (read, nowNanos) -> {
+                    chores.budget.spend(REVISION_STEPS);
+                    revise(read);
+                }))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        return nowNanos -> {
+            while (!walks.isEmpty() && !walks.element().step(nowNanos)) {
+                walks.remove();
+            }
+            return !walks.isEmpty();
+        };
     }
 
     private void revise(Read read) {
         guide.apply(read);
-        if (read.stage == Read.Stage.WAITING) {
+        if (read.stage() == Read.Stage.WAITING) {
             gates.touch(read.output.disk).queue.reorder(read);
-        } else if (read.stage == Read.Stage.RUNNING) {
+        } else if (read.stage() == Read.Stage.RUNNING) {
             gates.touch(read.output.disk);
         }
-        if (read.stage == Read.Stage.CACHED || (read.stage == Read.Stage.RUNNING && guide.isAlone())) {
+        if (read.stage() == Read.Stage.CACHED || (read.stage() == Read.Stage.RUNNING && guide.isAlone())) {
             adjust(read);
         }
     }
 
     public void adjust(Read read) {
-        Steering told = read.steering;
-        int priority = read.basis == Steering.Basis.DEFAULT ? 0 : Math.min(read.priority, read.liftedPriority);
-        if (told.basis() == read.basis && told.label() == read.label && told.priority() == priority) {
+        Steering told = read.course.told;
+        int priority = read.course.basis == Steering.Basis.DEFAULT
+                ? 0
+                : Math.min(read.course.priority, read.turn.liftedPriority());
+        if (told.basis() == read.course.basis && told.label() == read.course.label && told.priority() == priority) {
             return;
         }
-        moves += told.label() != read.label && read.sentBytes > 0 ? 1 : 0;
-        read.steering = new Steering(read.basis, read.label, priority);
-        actions.steer(read.fetch, read.steering);
+        moves += told.label() != read.course.label && read.sentBytes() > 0 ? 1 : 0;
+        read.course.told = new Steering(read.course.basis, read.course.label, priority);
+        actions.steer(read.fetch, read.course.told);
     }
 }

@@ -212,7 +212,7 @@ public final class Predictor {
                     "size_bytes",
                     read.sizeBytes,
                     "sent_bytes",
-                    read.sentBytes,
+                    read.sentBytes(),
                     "complete",
                     complete,
                     "predicted",

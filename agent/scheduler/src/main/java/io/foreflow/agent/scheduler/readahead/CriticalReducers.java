@@ -64,7 +64,7 @@ public final class CriticalReducers implements ReadPolicy {
         }
         cache.budget.spend(wanted.of(disk).size());
         Block best = null;
-        long bestRank = waiter == null ? Long.MAX_VALUE : waiter.overdue ? Long.MIN_VALUE : waiter.rank;
+        long bestRank = waiter == null ? Long.MAX_VALUE : waiter.turn.isOverdue() ? Long.MIN_VALUE : waiter.rank;
         for (Iterator<Wanted> each = wanted.of(disk).iterator(); each.hasNext(); ) {
             Wanted next = each.next();
             Block block = next.block;

@@ -254,7 +254,7 @@ public final class GangReads implements ReadPolicy {
             return run;
         }
         LocalShuffle shuffle = run.output().shuffle;
-        boolean cannotWait = waiter.overdue || waiter.tier() < guide.tierOf(shuffle);
+        boolean cannotWait = waiter.turn.isOverdue() || waiter.tier() < guide.tierOf(shuffle);
         if (!cannotWait && waiter.rank >= guide.rankOf(shuffle)) {
             return run;
         }

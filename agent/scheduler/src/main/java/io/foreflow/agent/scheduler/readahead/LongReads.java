@@ -84,7 +84,7 @@ public final class LongReads {
             return false;
         }
         long leastBytes = Math.min(read.sizeBytes, WINDOW_MIN_SEEKS * seekBytes);
-        boolean hasTurn = read.stage == Read.Stage.WAITING;
+        boolean hasTurn = read.stage() == Read.Stage.WAITING;
         long ownBytes =
                 Math.max((long) (OWN_SHARE * cache.capacityBytes()), Math.min(leastBytes, cache.capacityBytes() / 2));
         if (hasTurn && cache.windowBytes() + leastBytes <= ownBytes) {
@@ -133,7 +133,7 @@ public final class LongReads {
             return;
         }
         while (window.queuedBytes < read.sizeBytes && window.runsInFlight < 2) {
-            long aheadBytes = Math.max(0, window.queuedBytes - read.sentBytes);
+            long aheadBytes = Math.max(0, window.queuedBytes - read.sentBytes());
             resize(window, Math.max(window.sizeBytes, Math.min(wantedBytes(read), shareBytes(window))));
             long runBytes = runBytes(read, window);
             if (Math.min(read.remainingBytes(), aheadBytes + runBytes) > window.sizeBytes) {
@@ -173,7 +173,7 @@ public final class LongReads {
     private long wantedBytes(Read read) {
         return Math.min(
                 read.remainingBytes(),
-                Math.min(RUNS_IN_WINDOW * RUN_SEEKS * seekBytes, FIRST_WINDOW_SEEKS * seekBytes + read.sentBytes));
+                Math.min(RUNS_IN_WINDOW * RUN_SEEKS * seekBytes, FIRST_WINDOW_SEEKS * seekBytes + read.sentBytes()));
     }
 
     private long shareBytes(Window window) {
@@ -194,7 +194,7 @@ public final class LongReads {
     }
 
     private void dropIfGivenUp(Read read) {
-        if (read.stage == Read.Stage.ENDED
+        if (read.stage() == Read.Stage.ENDED
                 && read.remainingBytes() > 0
                 && !read.output.isAskedFor(read.firstPartition)) {
             cache.drops.drop(read.output, read.firstPartition, read.endPartition);
@@ -203,7 +203,7 @@ public final class LongReads {
 
     private void queue(Read read, Window window, long maxBytes, long nowNanos) {
         DiskGate gate = gates.of(read.output.disk);
-        long fromBytes = Math.min(read.sizeBytes, Math.max(window.queuedBytes, read.sentBytes));
+        long fromBytes = Math.min(read.sizeBytes, Math.max(window.queuedBytes, read.sentBytes()));
         long runBytes = Math.min(maxBytes, gate.runBytes());
         long restBytes = read.sizeBytes - fromBytes;
         // A short last run could cost a seek of its own.

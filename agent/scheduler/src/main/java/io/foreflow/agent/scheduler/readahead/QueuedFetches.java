@@ -51,8 +51,8 @@ public final class QueuedFetches implements ReadPolicy {
         for (int choices = 0; choices < CHOICES_MAX && reads.hasNext(); choices++) {
             Read read = reads.next();
             cache.budget.spend(1);
-            boolean isBetter = best == null || (isTimeShort ? read.serial < best.serial : read.rank < best.rank);
-            if (isBetter && read.rank < rank && !read.braked && isLong.test(read)) {
+            boolean isBetter = best == null || (isTimeShort ? read.serial() < best.serial() : read.rank < best.rank);
+            if (isBetter && read.rank < rank && !read.course.isBraked() && isLong.test(read)) {
                 best = read;
             }
         }
@@ -61,7 +61,7 @@ public final class QueuedFetches implements ReadPolicy {
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        if (count == 0 || queued.of(disk).isEmpty() || (waiter != null && waiter.overdue)) {
+        if (count == 0 || queued.of(disk).isEmpty() || (waiter != null && waiter.turn.isOverdue())) {
             return null;
         }
         cache.budget.spend(Math.min(CHOICES_MAX, queued.of(disk).size()));
@@ -78,7 +78,7 @@ public final class QueuedFetches implements ReadPolicy {
     }
 
     private boolean isWorthReading(Read read) {
-        return !read.braked
+        return !read.course.isBraked()
                 && !isLong.test(read)
                 && read.sizeBytes > 0
                 && !read.output.removed

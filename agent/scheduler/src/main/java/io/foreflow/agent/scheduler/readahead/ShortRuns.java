@@ -32,7 +32,8 @@ public final class ShortRuns implements ReadPolicy {
 
     public boolean areDue(DiskGate gate, @Nullable Read waiter, long nowNanos) {
         return gate.profile.seeks()
-                && (gate.isTight || (waiter != null && (waiter.keepsAlive || waiter.isOlderThanOverdue(nowNanos))));
+                && (gate.isTight
+                        || (waiter != null && (waiter.turn.keepsAlive() || waiter.isOlderThanOverdue(nowNanos))));
     }
 
     /**
@@ -53,7 +54,7 @@ public final class ShortRuns implements ReadPolicy {
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
         DiskGate gate = gates.of(disk);
-        boolean keepsAlive = waiter != null && waiter.keepsAlive;
+        boolean keepsAlive = waiter != null && waiter.turn.keepsAlive();
         Read read = gate.isTight && !keepsAlive ? oldest(gate, waiter, nowNanos) : waiter;
         if (read == null || !mayLoad(read)) {
             return null;
@@ -67,9 +68,11 @@ public final class ShortRuns implements ReadPolicy {
     /** The waiter, or an older fetch that waits for its connection and could be loaded meanwhile, or whose reader is moving. */
     private @Nullable Read oldest(DiskGate gate, @Nullable Read waiter, long nowNanos) {
         cache.budget.spend(DiskQueue.CHOICES_MAX);
-        return gate.queue.misses.oldest().stream()
-                .filter(read -> waiter == null || read.serial < waiter.serial)
-                .filter(read -> read.stage == Read.Stage.BLOCKED
+        return gate.queue
+                .misses
+                .oldest()
+                .filter(read -> waiter == null || read.serial() < waiter.serial())
+                .filter(read -> read.stage() == Read.Stage.BLOCKED
                         && (mayLoad(read) || read.connection.quietNanos(nowNanos) < Deadlines.SILENT_NANOS))
                 .findFirst()
                 .orElse(waiter);
