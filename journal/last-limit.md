@@ -6,7 +6,7 @@ let the rest go together, the disk collapsed, and fetches that came later waited
 **Cause.** The limit was set below Spark's timeout of 120 s when a held connection heard nothing. The hook now keeps it alive, so letting go protects nothing: it makes each block come
 later, and a block that is being sent does count against the timeout.
 
-**Decision.** The limit stays at 100 s, and the disk [prepares for it](#preparing-for-the-limit). [An earlier design](../experiments/last-limit/README.md) mended that night too: while a disk gives bytes, the scheduler
+**Decision.** The limit stays at 100 s, and [the memory goes to those that are being sent](#after-the-limit). [An earlier design](../experiments/last-limit/README.md) mended that night too: while a disk gives bytes, the scheduler
 vouched for its held fetches, for up to 15 minutes. But that every hold ends by 100 s is a promise too.
 
 These are 173 random nights without faults, each with one more map of 16 to 40 GB:
@@ -47,7 +47,7 @@ All four had agents with 5 to 28 MB, so we guessed that such an agent should not
 | 810000009681 | First come, first served leaves a little of every connection for the last limit, and each becomes a stream | Below |
 | 950000002764 | One reply of about 7 GB has a path of 42 MB/s | None. Its last blocks cannot start before the limit, so the audit's allowance for such links stays, and this night is a test of it |
 
-## Preparing for the limit
+## After the limit
 
 These faults are too rare to tune on, so we added one map of 12 to 25 GB to each of 256 random nights without faults. In 31 a fetch waited for 99 s or more. Geometric means over those, against the code before:
 
@@ -56,14 +56,20 @@ These faults are too rare to tune on, so we added one map of 12 to 25 GB to each
 | Before | | | 4 |
 | The disk first finishes the connections that need least | -6.1% | -1.6% | 3 |
 | Windows go only to fetches that are being sent, and divide the memory evenly | -5.3% | -4.6% | 3 |
-| **Both** | **-10.7%** | **-6.1%** | **2** |
+| Both | -10.7% | -6.1% | 2 |
+| The second, with a few fetches left as streams | -5.1% | -4.2% | 3 |
+| **The second, with windows that shrink to 1.5 MB and hold two runs** | **-5.5%** | **-4.6%** | **4** |
 
-Windows used to go to every fetch that was let go, though all but one on each connection only waited. Shortest block first mended seed 810000009681 too, at 167 s against 157, but left another night at 233 s against 140.
-On Hadoop's one such night the new order made the mean job 17% longer, and held a block of an idle disk to the limit, so Hadoop keeps the old one.
+Windows used to go to every fetch that was let go, though all but one on each connection only waited. The last row ends seed 810000009681 in 163 s for 175, with no hold of a minute. It was chosen for that: the other designs that keep the order leave that night failing.
+**So the cause is lessened, and not gone.** The same night passes with 16, 40 and 48 MB, and fails with 20, 24 and 32 MB. `OneHotDiskTest` has one of those as an expected failure.
+The four nights that fail here have agents with 4 to 25 MB. One with 14 MB ends 25% later than before, since its disk could have borne all eight streams.
 
-**The cost.** A small job that shares a connection which is left for the limit waits with it. In the worst of the 31 by makespan, which ended 6% later, the mean job doubled.
+**[The new order](../experiments/last-limit/README.md) lost, though it gains most.** It overtakes overdue fetches, and that none is overtaken is a promise. A small job that shared a connection which was left for the limit waited with it,
+and in one night the mean job doubled. Shortest block first was worse: it left another night at 233 s against 140. On Hadoop's one such night, either order made the mean job 17% longer.
 
 Those nights showed two more faults. A fetch that was 17th or later in its connection's line expired at 90 s although its disk was working, even past a set `streams_per_disk`. And on one
 connection, long blocks were begun by urgency until all the others were overdue together, which held some for 70 s behind a queue of 22 s. They now go oldest first when time is short.
 
 **What no order mends.** The server sends a connection's blocks one at a time, so whatever the limit has let go is ahead of that connection's later fetches, from any disk.
+For the same reason the audit does not count time behind the network, or behind another disk's block. Releasing such a fetch sooner would only move its wait into the server, which would then start it
+with no regard for the disk's limit.

@@ -32,6 +32,20 @@ class OneHotDiskTest {
     }
 
     @Test
+    @ExpectedToFail(value = "later fetches wait behind that collapse", withExceptions = AssertionError.class)
+    void noLaterFetchIsHeldForAMinute() {
+        String night = new RandomNight(810_000_009_681L).toString().replace("agent_memory: 28MB", "agent_memory: 20MB");
+        Scenario scenario = SettingsFile.parse(night, Scenario.class);
+        Simulation simulation = new Simulation(scenario, Policy.FOREFLOW, Tuning.DEFAULT);
+        HoldAudit holds = new HoldAudit(scenario.cluster());
+        simulation.watchWith(holds);
+
+        simulation.run(1);
+
+        assertThat(holds.tooLong()).isEmpty();
+    }
+
+    @Test
     void urgentLongBlocksDoNotKeepOldOnesOffTheirConnectionForAMinute() {
         RunReport report = play("racks: 1, hosts_per_rack: 1, reduce_slots: 24, agent_memory: 700MB", 95, 13);
 

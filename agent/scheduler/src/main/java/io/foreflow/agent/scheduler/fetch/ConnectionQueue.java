@@ -34,8 +34,6 @@ public final class ConnectionQueue {
     private final Long2ObjectMap<Deque<Read>> heldByStream = new Long2ObjectOpenHashMap<>(1);
     private final Int2ObjectMap<Line> lines = new Int2ObjectArrayMap<>();
 
-    private long heldBytes;
-
     /** What the server has yet to send of released fetches. */
     long owedBytes;
 
@@ -58,7 +56,6 @@ public final class ConnectionQueue {
     private int missDisk;
 
     void add(Read read) {
-        heldBytes += read.sizeBytes;
         held.add(read);
         heldByStream.computeIfAbsent(read.stream, stream -> new ArrayDeque<>(1)).add(read);
     }
@@ -66,7 +63,6 @@ public final class ConnectionQueue {
     /** It is no longer held. Wakes the fetches for which that may change something. */
     void remove(Read read, Consumer<Read> wake) {
         held.remove(read);
-        heldBytes -= read.sizeBytes;
         stand(read, NO_LINE, wake);
         Deque<Read> stream = heldByStream.get(read.stream);
         stream.remove(read);
@@ -140,10 +136,6 @@ public final class ConnectionQueue {
     /** Whether this is the oldest fetch and is overdue, and a later one has taken the socket from it. */
     boolean isOvertaken(Read read, long nowNanos) {
         return holdsOverdue(nowNanos) && held.first() == read && releasedArrivalNanos - read.arrivedNanos > 0;
-    }
-
-    public long heldBytes() {
-        return heldBytes;
     }
 
     /** Whether the front of its line is full without it. */

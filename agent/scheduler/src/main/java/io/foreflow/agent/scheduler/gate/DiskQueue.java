@@ -3,7 +3,6 @@ package io.foreflow.agent.scheduler.gate;
 import io.foreflow.agent.scheduler.disk.DiskProfile;
 import io.foreflow.agent.scheduler.fetch.Deadlines;
 import io.foreflow.agent.scheduler.fetch.Read;
-import io.foreflow.common.model.MapOutput;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -131,28 +130,10 @@ public final class DiskQueue {
             keepAlive.turn.keepsAlive = true;
             return keepAlive;
         }
-        if (oldest.turn.overdue && isSwamped(oldest, nowNanos)) {
-            Read least = waiting.oldest()
-                    .min(Comparator.comparingLong(read -> read.connection.heldBytes()))
-                    .orElseThrow();
-            least.turn.overdue = true;
-            return least;
-        }
         boolean goesEarly = best != null
                 && (double) (nowNanos - oldest.arrivedNanos) + 2 * nanos() > Deadlines.OVERDUE_NANOS
                 && isTurnOfTier(oldest.tier(), best);
         return oldest.turn.overdue || goesEarly || (best != null && shutsOutAStream(best, nowNanos)) ? oldest : best;
-    }
-
-    /**
-     * Whether the last limit will let fetches go, in whatever order they are served. Each connection that is left then becomes a
-     * stream, so the disk first finishes those that need least. Hadoop's replies have a connection each, and gain nothing by that.
-     * journal/last-limit.md has the figures.
-     */
-    private boolean isSwamped(Read oldest, long nowNanos) {
-        MapOutput file = oldest.output.file;
-        return !file.isKeptAliveByTrickle()
-                && misses.keepsWaiting(oldest, nowNanos, (double) Deadlines.expiryNanos(file), nowNanos);
     }
 
     /** A stream leaves the gate for a moment after each block, and a huge block that began just then could not be stopped. */

@@ -108,7 +108,7 @@ public final class LongReads {
      * would collapse the disk. Returns false if there is no memory for it.
      */
     public boolean adopt(Read read, long nowNanos) {
-        long bytes = RUNS_IN_WINDOW * seekBytes;
+        long bytes = adoptedMinBytes();
         if (bytes > cache.freeBytes() || bytes > read.remainingBytes()) {
             return false;
         }
@@ -134,7 +134,8 @@ public final class LongReads {
         }
         while (window.queuedBytes < read.sizeBytes && window.runsInFlight < 2) {
             long aheadBytes = Math.max(0, window.queuedBytes - read.sentBytes());
-            resize(window, Math.max(window.sizeBytes, Math.min(wantedBytes(read), shareBytes(window))));
+            long keptBytes = window.hadTurn ? window.sizeBytes : Math.max(aheadBytes, adoptedMinBytes());
+            resize(window, Math.max(keptBytes, Math.min(wantedBytes(read), shareBytes(window))));
             long runBytes = runBytes(read, window);
             if (Math.min(read.remainingBytes(), aheadBytes + runBytes) > window.sizeBytes) {
                 break;
@@ -176,6 +177,11 @@ public final class LongReads {
                 Math.min(RUNS_IN_WINDOW * RUN_SEEKS * seekBytes, FIRST_WINDOW_SEEKS * seekBytes + read.sentBytes()));
     }
 
+    /** With less, its runs would give no more than a disk that has collapsed. */
+    private long adoptedMinBytes() {
+        return 1 + 3 * seekBytes / 2;
+    }
+
     private long shareBytes(Window window) {
         long mostBytes = window.sizeBytes + roomBytes(SHARE_MAX);
         if (window.hadTurn) {
@@ -190,7 +196,9 @@ public final class LongReads {
     }
 
     private long runBytes(Read read, Window window) {
-        return read.remainingBytes() <= window.sizeBytes ? RUN_SEEKS * seekBytes : window.sizeBytes / RUNS_IN_WINDOW;
+        // In a crowd, a run has long been sent when the next is read.
+        int runs = window.hadTurn ? RUNS_IN_WINDOW : RUNS_IN_WINDOW - 1;
+        return read.remainingBytes() <= window.sizeBytes ? RUN_SEEKS * seekBytes : window.sizeBytes / runs;
     }
 
     private void dropIfGivenUp(Read read) {

@@ -60,16 +60,6 @@ class SwampedDiskTest {
         assertThat(pulls).filteredOn(Pull::isReleased).hasSize(1);
     }
 
-    /** The disk has 133 s of work, so it can finish three connections in four. */
-    @Test
-    void theLastLimitLetsGoOfFewConnections() {
-        ask(16, 10, 125 * MB);
-
-        run(101);
-
-        assertThat(host.readers).filteredOn(reader -> !reader.isDone()).hasSizeBetween(4, 6);
-    }
-
     @Test
     @ExpectedToFail(
             value = "the server first sends all that the last limit has let go",
