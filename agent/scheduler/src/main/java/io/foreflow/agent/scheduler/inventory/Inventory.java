@@ -39,7 +39,6 @@ public final class Inventory {
     private int shufflesFetchedHere;
     private long serials;
     private long liveBytes;
-    private long liveBlocks;
 
     public Inventory(boolean reporting, long seekBytes) {
         this.reportStepMaxBytes = REPORT_STEP_MAX_SEEKS * seekBytes;
@@ -71,7 +70,6 @@ public final class Inventory {
         deleted.remove(file);
         shuffle.add(output);
         liveBytes += shuffle.live ? output.remainingBytes : 0;
-        liveBlocks += shuffle.live ? file.partitions() : 0;
         addRemaining(output.disk, output.remainingBytes);
         changed(shuffle);
         return output;
@@ -85,7 +83,6 @@ public final class Inventory {
         LocalShuffle shuffle = output.shuffle;
         shuffle.remove(output);
         liveBytes -= shuffle.live ? output.file.sizeBytes(0, output.file.partitions()) : 0;
-        liveBlocks -= shuffle.live ? output.file.partitions() : 0;
         if (shuffle.outputs.isEmpty()) {
             shuffles.remove(shuffle.id.key());
             shufflesFetchedHere -= shuffle.isFetchedHere ? 1 : 0;
@@ -125,18 +122,12 @@ public final class Inventory {
     public void setLive(LocalShuffle shuffle, boolean live) {
         int sign = Boolean.compare(live, shuffle.live);
         liveBytes += sign * shuffle.sizeBytes;
-        liveBlocks += sign * shuffle.blocks;
         shuffle.live = live;
     }
 
     /** The size of the shuffles that are being read ahead. */
     public long liveBytes() {
         return liveBytes;
-    }
-
-    /** The mean size of their blocks. */
-    public long liveBlockBytes() {
-        return liveBytes / Math.max(1, liveBlocks);
     }
 
     private void addRemaining(int disk, long bytes) {

@@ -5,7 +5,6 @@ import io.foreflow.agent.scheduler.budget.Chores.Kind;
 import io.foreflow.agent.scheduler.cache.BlockCache;
 import io.foreflow.agent.scheduler.cache.Evictions;
 import io.foreflow.agent.scheduler.fetch.Read;
-import io.foreflow.agent.scheduler.inventory.Inventory;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.agent.scheduler.inventory.LocalShuffle;
 import io.foreflow.agent.scheduler.order.Guide;
@@ -46,7 +45,6 @@ public final class GangReads implements ReadPolicy {
     private static final int GANGS_PER_TASK_MAX = 16;
 
     private final BlockCache cache;
-    private final Inventory inventory;
     private final Runs runs;
     private final SpareRuns spareRuns;
     private final Evictions evictions;
@@ -58,10 +56,9 @@ public final class GangReads implements ReadPolicy {
 
     private long lapses;
 
-    GangReads(BlockCache cache, Inventory inventory, Runs runs, SpareRuns spareRuns, Evictions evictions, Guide guide) {
+    GangReads(BlockCache cache, Runs runs, SpareRuns spareRuns, Evictions evictions, Guide guide) {
         this.spareRuns = spareRuns;
         this.cache = cache;
-        this.inventory = inventory;
         this.runs = runs;
         this.evictions = evictions;
         this.guide = guide;
@@ -78,7 +75,7 @@ public final class GangReads implements ReadPolicy {
     }
 
     public int proposeWidth(LocalShuffle shuffle) {
-        return shuffle.outputs.isEmpty() ? 0 : Gangs.proposeWidth(shuffle, runs, cache, inventory);
+        return shuffle.outputs.isEmpty() ? 0 : Gangs.proposeWidth(shuffle, runs, cache.capacityBytes());
     }
 
     /** The controller has chosen the width of a shuffle's gangs. */

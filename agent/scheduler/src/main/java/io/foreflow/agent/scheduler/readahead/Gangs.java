@@ -1,8 +1,6 @@
 package io.foreflow.agent.scheduler.readahead;
 
 import io.foreflow.agent.scheduler.budget.Budget;
-import io.foreflow.agent.scheduler.cache.BlockCache;
-import io.foreflow.agent.scheduler.inventory.Inventory;
 import io.foreflow.agent.scheduler.inventory.LocalShuffle;
 import io.foreflow.agent.scheduler.inventory.PartitionSizes;
 import java.util.BitSet;
@@ -15,14 +13,6 @@ import java.util.BitSet;
 public final class Gangs {
     /** Blocks of more than this many seeks' worth lose too little to their seeks to wait for a gang. */
     private static final int BLOCK_SEEKS_MAX = 8;
-
-    /**
-     * A gang takes memory at every disk, busy or not. Where a host's blocks are mostly over this size and would fill its
-     * memory this many times, the memory is better left to the {@link Neighbours} at its busy disks.
-     */
-    private static final double MIDDLING_SEEKS = 2;
-
-    private static final int SCARCE_MEMORIES = 16;
 
     /** A gang is meant to take this part of the memory, so that the next can be read while it is sent. */
     private static final double USUAL_SHARE = 0.2;
@@ -55,17 +45,12 @@ public final class Gangs {
     }
 
     /** The number of partitions in a gang that suits this host's files. It is 1 if their blocks are large. */
-    static int proposeWidth(LocalShuffle shuffle, Runs runs, BlockCache cache, Inventory inventory) {
-        long memoryBytes = cache.capacityBytes();
+    static int proposeWidth(LocalShuffle shuffle, Runs runs, long memoryBytes) {
         int files = shuffle.outputs.size();
         double blockBytes = Math.max(1, (double) shuffle.sizeBytes / shuffle.partitions() / files);
         double shortBytes = Math.min((double) SHORT_SEEKS * runs.seekBytes, 0.9 * SHARE_MAX * memoryBytes / files);
         double runBytes = Math.min((double) runs.usualBytes, Math.max(USUAL_SHARE * memoryBytes / files, shortBytes));
-        boolean leftToBusyDisks =
-                Math.min(blockBytes, (double) inventory.liveBlockBytes()) > MIDDLING_SEEKS * runs.seekBytes
-                        && inventory.liveBytes() > SCARCE_MEMORIES * memoryBytes
-                        && !inventory.isReadByTasks(shuffle.outputs.first().file);
-        return leftToBusyDisks || blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
+        return blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
                 ? 1
                 : (int) Math.max(1, Math.min(shuffle.partitions(), runBytes / blockBytes));
     }

@@ -65,7 +65,7 @@ public final class ReadAhead {
         spareRuns = new SpareRuns(cache, runs);
         evictions = new Evictions(cache, inventory, spareRuns);
         critical = new CriticalReducers(cache, guide);
-        gangs = new GangReads(cache, inventory, runs, spareRuns, evictions, guide);
+        gangs = new GangReads(cache, runs, spareRuns, evictions, guide);
         workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
         localReducers = new LocalReducers(cache, gangs, guide);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
