@@ -93,7 +93,8 @@ public final class ClusterPlanner implements Planner {
         published = plan;
         roundNanos = sweepNanos = nowNanos;
         // Uneven weights stand until this planner's own can follow the links.
-        roundIntervalNanos = Math.max(holdNanos, plan.getUpWeightCount() > 0 ? Routing.HOLD_NANOS : 0);
+        roundIntervalNanos =
+                Math.max(Math.min(holdNanos, ROUND_MAX_NANOS), plan.getUpWeightCount() > 0 ? Routing.HOLD_NANOS : 0);
         routing.reconsider(nowNanos, pulse);
         output.publish(Advice.newBuilder().setPlan(plan).build());
     }
@@ -229,8 +230,10 @@ public final class ClusterPlanner implements Planner {
             roundNanos = sweepNanos = nowNanos;
         }
         routing.links().advance(nowNanos);
-        if (published == null
-                || (nowNanos - roundNanos >= roundIntervalNanos && output.mayBeginRound(roundIntervalNanos))) {
+        if (published == null || nowNanos - roundNanos >= roundIntervalNanos) {
+            if (published != null) {
+                output.roundBegins(roundIntervalNanos);
+            }
             roundNanos = nowNanos;
 
             routing.reconsider(nowNanos, pulse);

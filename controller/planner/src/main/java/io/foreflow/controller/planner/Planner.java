@@ -19,10 +19,8 @@ import io.foreflow.wire.Transfers;
 public interface Planner {
     /** Where decisions go that nobody has just asked for. */
     interface Output {
-        /** A new plan is due, as one is this often. If the answer is no, it asks again at the next call. */
-        default boolean mayBeginRound(long intervalNanos) {
-            return true;
-        }
+        /** It begins to make a plan, as it does this often. */
+        default void roundBegins(long intervalNanos) {}
 
         /** Adds an item to the feed that all agents hear. One that joins needs only the last item with a plan. */
         void publish(Advice advice);
@@ -34,7 +32,7 @@ public interface Planner {
 
     /**
      * Publishes an earlier leader's plan, if it fits the settings, and lets it stand for {@code holdNanos}, in which agents tell
-     * of their demand again. Only as the first call.
+     * of their demand again, but no longer than its own plans may. Only as the first call.
      */
     void inherit(StandingPlan plan, long holdNanos, long nowNanos, Output output);
 

@@ -28,9 +28,6 @@ final class Inheritance {
 
     private static final long JOINING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** No longer than the planner's own plans may stand. In the largest clusters its first ones then lack some hosts' demand. */
-    private static final long HOLD_MAX_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     /** The predecessor may have committed this many reducers, and died before all agents had heard of them. */
     private static final int REDUCERS_IN_DOUBT = 1024;
 
@@ -70,7 +67,7 @@ final class Inheritance {
     /** On the planning thread, before the planner is told anything else. */
     void handTo(Planner planner, Planner.Output output) {
         if (hasPlan()) {
-            planner.inherit(plan, Math.min(HOLD_MAX_NANOS, turnNanos(hosts) + JOINING_NANOS), electedNanos, output);
+            planner.inherit(plan, turnNanos(hosts) + JOINING_NANOS, electedNanos, output);
         }
     }
 

@@ -115,9 +115,8 @@ final class Planning implements Planner.Output {
     }
 
     @Override
-    public boolean mayBeginRound(long intervalNanos) {
+    public void roundBegins(long intervalNanos) {
         term.punctuality.beginRound(intervalNanos, clockNanos.getAsLong());
-        return true;
     }
 
     @Override
