@@ -6,7 +6,7 @@ import io.foreflow.wire.Advice;
 import io.foreflow.wire.Excerpt;
 import java.util.Collection;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +28,12 @@ public final class Feed {
 
     private final ByteString key = Seal.newKey();
 
-    // Guarded by this.
-    private final NavigableMap<Long, Item> news = new TreeMap<>();
-    private @Nullable Item plan;
+    // Only writers lock, since all shards read at the same instant, and a snapshot takes milliseconds.
+    private final NavigableMap<Long, Item> news = new ConcurrentSkipListMap<>();
+    private volatile @Nullable Item plan;
+    private volatile long end;
+    private volatile long committed;
     private long newsBytes;
-    private long end;
-    private long committed;
 
     /** Of its excerpts' cipher. */
     public ByteString key() {
@@ -42,7 +42,7 @@ public final class Feed {
 
     /** An item is a whole plan, or else news. */
     public synchronized void append(Advice advice, long nowNanos) {
-        Item item = new Item(end++, advice, nowNanos);
+        Item item = new Item(end, advice, nowNanos);
         while (!news.isEmpty()
                 && (newsBytes > KEPT_MAX_BYTES
                         || nowNanos - news.firstEntry().getValue().atNanos() > KEPT_NANOS)) {
@@ -54,6 +54,7 @@ public final class Feed {
             news.put(item.number(), item);
             newsBytes += advice.getSerializedSize();
         }
+        end = item.number() + 1;
     }
 
     /** The log is committed up to here. All agents wait to hear that of reducers, so then it counts as an empty item. */
@@ -62,28 +63,30 @@ public final class Feed {
         end += hasReducers ? 1 : 0;
     }
 
-    public synchronized long committed() {
+    public long committed() {
         return committed;
     }
 
     /** Where the beat ends that starts here. */
-    synchronized long endOfBeat(long start) {
+    long endOfBeat(long start) {
+        long written = end;
         int bytes = 0;
-        for (Item item : news.tailMap(start).values()) {
+        for (Item item : news.subMap(start, written).values()) {
             if (bytes >= BEAT_MAX_BYTES) {
                 return item.number();
             }
             bytes += item.advice().getSerializedSize();
         }
-        return end;
+        return written;
     }
 
     /** The news comes as one item. A plan never waits behind news, so it may be from beyond the excerpt's end. */
-    synchronized Excerpt.Builder excerpt(long start, long excerptEnd) {
+    Excerpt.Builder excerpt(long start, long excerptEnd) {
         Excerpt.Builder excerpt =
                 Excerpt.newBuilder().setStart(start).setEnd(excerptEnd).setCommitted(committed);
-        if (start < excerptEnd && plan != null && plan.number() >= start) {
-            excerpt.addItems(plan.advice());
+        Item newest = plan;
+        if (start < excerptEnd && newest != null && newest.number() >= start) {
+            excerpt.addItems(newest.advice());
         }
         Collection<Item> items = news.subMap(start, excerptEnd).values();
         if (!items.isEmpty()) {
