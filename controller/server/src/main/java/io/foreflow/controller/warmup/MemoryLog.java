@@ -37,6 +37,12 @@ public class MemoryLog implements ReplicatedLog {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** No guidance is acted on, so a handover need not wait. */
+    @Override
+    public long quietNanos(long term) {
+        return Long.MAX_VALUE;
+    }
+
     @Override
     public int replicaCount() {
         return 1;

@@ -86,7 +86,8 @@ public final class WarmUp {
         }
         addLeaf(loops.next());
         for (int storm = 0; storm < storms; storm++) {
-            if (storm == storms / 4) {
+            // Code is compiled after thousands of calls, and a failover makes only one for each agent.
+            if (storm >= storms / 2) {
                 controller.failOver();
             }
             reporters.forEach(Runnable::run);

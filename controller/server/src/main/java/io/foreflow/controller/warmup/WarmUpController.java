@@ -15,11 +15,13 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /** A throwaway controller to warm up against: alone, on loopback, and storing nothing. */
 public final class WarmUpController implements AutoCloseable {
     private final ExecutorService applying = Executors.newSingleThreadExecutor();
+    private final AtomicLong term = new AtomicLong(1);
     private final ControllerServer server;
     private final Address address;
 
@@ -37,7 +39,7 @@ public final class WarmUpController implements AutoCloseable {
         server.start(
                 new MemoryLog(server.controller(), applying),
                 cause -> LoggerFactory.getLogger(WarmUpController.class).warn("The warm-up failed", cause));
-        server.controller().startLeading(1);
+        server.controller().startLeading(term.get());
     }
 
     /** For a process that plays many receivers, whose meters would all have the same names. */
@@ -51,9 +53,9 @@ public final class WarmUpController implements AutoCloseable {
         return address;
     }
 
-    /** Starts a second term, with the ledger of the first. */
+    /** Starts another term, with the same ledger. */
     public void failOver() {
-        applying.execute(() -> server.controller().startLeading(2));
+        applying.execute(() -> server.controller().startLeading(term.incrementAndGet()));
     }
 
     @Override
