@@ -57,6 +57,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Agents behind real relays, with mutual TLS, on loopback. */
 class RelayTest {
@@ -319,6 +320,19 @@ class RelayTest {
         loops.execute(() -> client.relaysChanged(relays));
 
         awaitRelayed(client);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a session cannot move to another connection", withExceptions = AssertionError.class)
+    void anAgentKeepsItsLeaseAsItMovesToARelay() throws IOException {
+        AgentClient client = agent(0, new RecordedGuidance());
+        patiently().until(() -> statusOf(client).session().leased());
+
+        List<Address> relays = List.of(relayTo(controller).address());
+        loops.execute(() -> client.relaysChanged(relays));
+        awaitRelayed(client);
+
+        assertThat(statusOf(client).session().lapses()).isZero();
     }
 
     @Test
