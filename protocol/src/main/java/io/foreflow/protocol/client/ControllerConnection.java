@@ -284,6 +284,9 @@ final class ControllerConnection {
             access.network().secure(channel, false, HANDSHAKES.of(channel));
             writer = new MessageWriter(channel);
             link = channel.pipeline().get(RelayLink.class);
+            if (link != null) {
+                link.onFrame(frame -> take(channel, frame));
+            }
             channel.pipeline()
                     .addLast(
                             new MessageReader(FromController.parser(), Protocol.FROM_CONTROLLER_MAX_BYTES),
@@ -334,10 +337,14 @@ final class ControllerConnection {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FromController message) {
+            take(context.channel(), message);
+        }
+
+        private void take(Channel channel, FromController message) {
             if (this != current) {
                 return;
             }
-            if (!trusted && !trust(context.channel(), message.getStanding())) {
+            if (!trusted && !trust(channel, message.getStanding())) {
                 hangUp();
                 return;
             }

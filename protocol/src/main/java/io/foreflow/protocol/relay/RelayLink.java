@@ -1,6 +1,7 @@
 package io.foreflow.protocol.relay;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.foreflow.common.settings.Address;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.feed.Seal;
@@ -12,11 +13,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
-import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An agent's end of its connection to a relay. It goes beneath TLS, and hands the feed's frames past it as messages. */
+/** An agent's end of its connection to a relay. It goes beneath TLS, and takes the feed's frames and sealed nonces past it. */
 public final class RelayLink extends ChannelDuplexHandler {
     /** A paused relay still accepts connections, so only its answer shows that it runs. */
     private static final long ANSWER_PATIENCE_MILLIS = 1500;
@@ -27,6 +28,8 @@ public final class RelayLink extends ChannelDuplexHandler {
     private final int controller;
     private final Address address;
     private @Nullable ChannelHandlerContext beneathTls;
+    private Consumer<FromController> frames = frame -> {};
+    private boolean hasReadBytes;
 
     private RelayLink(int controller, Address address) {
         this.address = address;
@@ -47,6 +50,11 @@ public final class RelayLink extends ChannelDuplexHandler {
                         answered,
                         new Frame.Reader(Protocol.FROM_CONTROLLER_MAX_BYTES),
                         new RelayLink(controller, address));
+    }
+
+    /** They come beside TLS, in order with its messages. */
+    public void onFrame(Consumer<FromController> listener) {
+        frames = listener;
     }
 
     /** Sends it beside TLS, after all that has been flushed. */
@@ -79,17 +87,32 @@ public final class RelayLink extends ChannelDuplexHandler {
     public void channelRead(ChannelHandlerContext context, Object message) {
         Frame frame = (Frame) message;
         if (frame.tag() > 0) {
+            hasReadBytes = true;
             context.fireChannelRead(frame.bytes());
             return;
         }
         try {
-            ByteBuffer bytes = frame.bytes().nioBuffer();
             FeedFrame.Builder fed = FeedFrame.newBuilder()
-                    .setStamp(ByteString.copyFrom(bytes, Seal.SEALED_BYTES))
-                    .setExcerpt(ByteString.copyFrom(bytes));
-            context.fireChannelRead(FromController.newBuilder().setFrame(fed).build());
+                    .setStamp(read(frame.bytes(), Seal.SEALED_BYTES))
+                    .setExcerpt(read(frame.bytes(), frame.bytes().readableBytes()));
+            frames.accept(FromController.newBuilder().setFrame(fed).build());
         } finally {
             frame.bytes().release();
         }
+    }
+
+    /** Most reads bring only a frame, and then TLS has nothing to do. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (hasReadBytes) {
+            hasReadBytes = false;
+            context.fireChannelReadComplete();
+        }
+    }
+
+    private static ByteString read(ByteBuf in, int length) {
+        byte[] bytes = new byte[length];
+        in.readBytes(bytes);
+        return UnsafeByteOperations.unsafeWrap(bytes);
     }
 }

@@ -13,6 +13,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.local.LocalAddress;
 import io.netty.util.ReferenceCountUtil;
 import java.net.SocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
@@ -24,11 +26,15 @@ final class MemoryChannel extends AbstractChannel {
     private static final ChannelMetadata METADATA = new ChannelMetadata(false);
 
     private final ChannelConfig config = new DefaultChannelConfig(this);
+    private final Queue<Object> unread = new ArrayDeque<>(1);
     private MemoryChannel peer = this;
+    private boolean writing;
     private volatile boolean open = true;
 
     private MemoryChannel() {
         super(null);
+        // Its peer hands it bytes unasked.
+        config.setAutoRead(false);
     }
 
     /** Returns the dialling end. Each consumer adds its end's handlers. */
@@ -45,10 +51,23 @@ final class MemoryChannel extends AbstractChannel {
 
     @Override
     protected void doWrite(ChannelOutboundBuffer queued) {
+        writing = true;
         for (Object next = queued.current(); next != null; next = queued.current()) {
-            Object bytes = ReferenceCountUtil.retain(next);
-            eventLoop().execute(() -> peer.pipeline().fireChannelRead(bytes).fireChannelReadComplete());
+            peer.unread.add(ReferenceCountUtil.retain(next));
             queued.remove();
+            if (peer.writing) {
+                eventLoop().execute(peer::readAll);
+            } else {
+                // While the bytes are still in the processor's cache.
+                peer.readAll();
+            }
+        }
+        writing = false;
+    }
+
+    private void readAll() {
+        while (!unread.isEmpty()) {
+            pipeline().fireChannelRead(unread.remove()).fireChannelReadComplete();
         }
     }
 

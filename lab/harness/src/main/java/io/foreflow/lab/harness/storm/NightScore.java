@@ -1,7 +1,6 @@
 package io.foreflow.lab.harness.storm;
 
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.Arrays;
 
 /** How long each reducer has waited for the holders on one thread. It also has that thread's clock of the night. */
 final class NightScore {
@@ -14,11 +13,12 @@ final class NightScore {
     final Night night;
 
     private final int[] holders = new int[Night.SHUFFLES];
-    private final Map<Milestone, Waits.Recorder> recorders = new EnumMap<>(Milestone.class);
+    private final Waits.Recorder[] recorders = new Waits.Recorder[Milestone.values().length];
     private long originNanos = System.nanoTime();
 
     NightScore(Night night) {
         this.night = night;
+        Arrays.setAll(recorders, milestone -> new Waits.Recorder());
     }
 
     void startClock(long atNanos) {
@@ -57,6 +57,6 @@ final class NightScore {
     }
 
     private Waits.Recorder recorder(Milestone milestone) {
-        return recorders.computeIfAbsent(milestone, unused -> new Waits.Recorder());
+        return recorders[milestone.ordinal()];
     }
 }
