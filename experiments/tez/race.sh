@@ -63,7 +63,8 @@ counter() { awk -v name="$1" '$1 == name { sum += $2 } END { printf "%.0f", sum 
 agent() {
     echo "{host: $1, topology: ../topology.yaml, framework: {name: yarn, disks: [disk/mnt], logs: [logs]}, hook: hook," \
         "status: 7612, scheduler: {memory: $MEMORY}}" > "h$1/agent.yaml"
-    on "$1" "$FOREFLOW" agent --config "h$1/agent.yaml" >> "h$1/agent.log" 2>&1 &
+    on "$1" sh -c '[ ! -e meminfo ] || mount --bind meminfo /proc/meminfo && exec "$@"' - \
+        "$FOREFLOW" agent --config "h$1/agent.yaml" >> "h$1/agent.log" 2>&1 &
     agents[$1]=$!
 }
 # Pauses or kills each agent that holds a request.
@@ -78,7 +79,7 @@ strike() {
     done
 }
 
-[ -z "$CACHE_MB" ] || ("$here/ballast.py" $((CACHE_MB * HOSTS)) &)
+[ -z "$CACHE_MB" ] || ("$here/ballast.py" "$CACHE_MB" "$HOSTS" &)
 ln -s /run/tables .
 for seed in $SEEDS; do
     rm -rf /run/tables
