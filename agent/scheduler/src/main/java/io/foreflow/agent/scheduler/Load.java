@@ -11,7 +11,12 @@ public final class Load {
         FAILED,
         /** The operating system had the bytes already, so the time that it took says nothing of the disk. */
         WAS_CACHED,
-        FROM_DISK
+        FROM_DISK;
+
+        /** Of a load for which a disk read {@code diskBytes}, which is negative if it failed. */
+        public static Outcome of(long diskBytes, long sizeBytes) {
+            return diskBytes < 0 ? FAILED : 2 * diskBytes >= sizeBytes ? FROM_DISK : WAS_CACHED;
+        }
     }
 
     private final Block range;

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the fetches that an agent only observes against what the host's disks do meanwhile, for {@code verdict}. Timings
- * alone cannot tell a slow disk from a busy server, so it goes by the disks' own counters, a period at a time. The event
- * loop owns it.
+ * alone cannot tell a slow disk from a busy server, so it goes by the disks' own counters, a period at a time. While the
+ * agent acts, {@link SavedTime} gets those instead. The event loop owns it.
  */
 public final class Observation {
     public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -127,6 +127,9 @@ public final class Observation {
             devices.read(() -> cache.test(sample), this::endPeriod);
         } else {
             last = null;
+            if (meter.saved().wantsReading(clockNanos.getAsLong())) {
+                devices.read(() -> {}, disks -> meter.saved().endPeriod(disks, clockNanos.getAsLong()));
+            }
         }
     }
 

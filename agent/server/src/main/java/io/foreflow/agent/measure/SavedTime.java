@@ -1,5 +1,6 @@
 package io.foreflow.agent.measure;
 
+import io.foreflow.agent.scheduler.disk.DiskProfile;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  * journal/what-was-saved.md sets that against unmanaged runs. The event loop owns it.
  */
 public final class SavedTime {
-    public static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** A hard disk's usual 150 a second. */
-    private static final double SEEK_S = 1 / 150.0;
-
+    /** Null while nothing is being loaded, when the disks are not looked at. */
     private Devices.@Nullable Reading last;
+
+    private double readAheadBytes = Double.POSITIVE_INFINITY;
     private long lastNanos;
     private long lastWastedBytes;
     private double periodSeeks;
@@ -22,26 +23,27 @@ public final class SavedTime {
     private long creditedBytes;
     private double seconds;
 
-    /** The agent has had a disk read this in one run, for readers that take so much at a time. */
+    /** The agent has had a disk read so much in one run, for readers that take {@code blockBytes} at a time. */
     public void readInOneRun(long bytes, long blockBytes) {
-        if (last != null) {
+        if (bytes > 0) {
             // Linux's own reads grow from one block to its read-ahead, as long as readers happen to follow each other.
-            double limitBytes = (double) last.readAheadBytes();
-            double plainReadBytes =
-                    Math.sqrt(Math.min(limitBytes, (double) Math.max(Devices.PAGE_BYTES, blockBytes)) * limitBytes);
-            periodSeeks += Math.max(0, (double) bytes / plainReadBytes - 1);
+            double leastBytes = Math.min(readAheadBytes, (double) Math.max(Devices.PAGE_BYTES, blockBytes));
+            periodSeeks += Math.max(0, (double) bytes / Math.sqrt(leastBytes * readAheadBytes) - 1);
             periodBytes += bytes;
         }
     }
 
-    /** {@code wastedBytes} is all that has ever been read ahead and given up unused, which saved nothing after all. */
-    public void endPeriod(Devices.Reading now, long wastedBytes, long nowNanos) {
+    boolean wantsReading(long nowNanos) {
+        return last == null ? periodBytes > 0 : nowNanos - lastNanos >= PERIOD_NANOS;
+    }
+
+    void endPeriod(Devices.Reading now, long nowNanos) {
         if (last != null && periodSeeks > 0 && !now.byDevice().isEmpty()) {
             List<DeviceCounts> disks = now.since(last);
-            // A part of a run may have been cached.
+            // Tables may lie on other disks, of whose idle time nothing is known.
             double fromDiskShare = Math.min(
                     1, disks.stream().mapToDouble(DeviceCounts::readBytes).sum() / (double) periodBytes);
-            double seekingS = periodSeeks * fromDiskShare * SEEK_S / disks.size();
+            double seekingS = periodSeeks * fromDiskShare / DiskProfile.USUAL_SEEKS_PER_SECOND / disks.size();
             double idleS = (nowNanos - lastNanos) / 1e9
                     - disks.stream()
                             .mapToDouble(DeviceCounts::workingS)
@@ -51,16 +53,21 @@ public final class SavedTime {
             seconds += seekingS * seekingS / (seekingS + Math.max(1e-3, idleS));
             creditedBytes += periodBytes;
         }
+        last = periodBytes > 0 ? now : null;
+        lastNanos = nowNanos;
+        readAheadBytes = (double) now.readAheadBytes();
+        periodSeeks = 0;
+        periodBytes = 0;
+    }
+
+    /** {@code wastedBytes} is all that has ever been read ahead and given up unused, which saved nothing after all. */
+    public void takeBack(long wastedBytes) {
         long takenBackBytes = Math.min(creditedBytes, wastedBytes - lastWastedBytes);
         if (takenBackBytes > 0) {
             seconds -= seconds * (double) takenBackBytes / (double) creditedBytes;
             creditedBytes -= takenBackBytes;
         }
-        last = now;
-        lastNanos = nowNanos;
         lastWastedBytes = wastedBytes;
-        periodSeeks = 0;
-        periodBytes = 0;
     }
 
     /** Since the agent started. */

@@ -10,9 +10,7 @@ import io.foreflow.agent.hooks.Paths;
 import io.foreflow.agent.hooks.ServiceLog;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.measure.AccountArchive;
-import io.foreflow.agent.measure.Devices;
 import io.foreflow.agent.measure.Observation;
-import io.foreflow.agent.measure.SavedTime;
 import io.foreflow.agent.process.RelayKeeper;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Schedulers;
@@ -244,8 +242,6 @@ final class Agent {
                 Observation.PERIOD_NANOS,
                 () -> observation.tick(
                         session.mode() == Mode.OBSERVE, logInUse().isPresent()));
-        Devices devices = new Devices(framework.disks(), loop);
-        timers.every(SavedTime.PERIOD_NANOS, () -> devices.read(() -> {}, this::reckonSavedTime));
         if (history.isKept()) {
             timers.every(HISTORY_NANOS, () -> {
                 steered.recordIn(history, term);
@@ -299,14 +295,9 @@ final class Agent {
         return serviceLog.filter(ServiceLog::isInUse);
     }
 
-    private void reckonSavedTime(Devices.Reading disks) {
-        session.meter()
-                .saved()
-                .endPeriod(disks, session.scheduler().cacheCounts().wastedBytes(), timers.nanoTime());
-    }
-
     private void publish(AgentMetrics metrics) {
         long nowNanos = timers.nanoTime();
+        session.meter().saved().takeBack(session.scheduler().cacheCounts().wastedBytes());
         AgentReport sample = session.meter().sample(nowNanos);
         service.sampled(
                 session.counts().servedBytes + Traffic.of(sample.getTraffic()).totalBytes(),

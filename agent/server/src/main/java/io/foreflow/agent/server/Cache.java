@@ -1,7 +1,6 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.files.TaskFiles;
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.server.pagecache.BlockDisk;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
@@ -34,11 +33,11 @@ public interface Cache {
         }
     }
 
-    /** Completes on any thread, and never exceptionally. */
-    CompletableFuture<Load.Outcome> load(Range range);
+    /** Completes on any thread, with how many bytes the disk read for it, or -1 if it failed. */
+    CompletableFuture<Long> load(Range range);
 
     /** The same for a load that other reads of its disk may overtake for so long. */
-    default CompletableFuture<Load.Outcome> load(Range range, long delayNanos) {
+    default CompletableFuture<Long> load(Range range, long delayNanos) {
         return load(range);
     }
 

@@ -10,7 +10,6 @@ import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Steering;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** Carries out the scheduler's decisions, on connections and on the cache. None of them calls the scheduler back. */
 final class SchedulerActions implements HostScheduler.Actions {
@@ -50,9 +49,9 @@ final class SchedulerActions implements HostScheduler.Actions {
     public void load(Load load) {
         if (session.isActive()) {
             cache.load(rangeOf(load.range()), load.delayNanos())
-                    .thenAccept(outcome -> timers.execute(() -> loadEnded(load, outcome)));
+                    .thenAccept(diskBytes -> timers.execute(() -> loadEnded(load, diskBytes)));
         } else {
-            timers.after(REFUSAL_NANOS, () -> loadEnded(load, Load.Outcome.FAILED));
+            timers.after(REFUSAL_NANOS, () -> loadEnded(load, -1));
         }
     }
 
@@ -85,16 +84,14 @@ final class SchedulerActions implements HostScheduler.Actions {
     @Override
     public void readOn(ReadOn run) {
         MapOutput output = run.output();
-        Consumer<Load.Outcome> ended =
-                outcome -> session.scheduler().readOnEnded(run, outcome, session.heard(timers.nanoTime()));
         if (session.isActive()) {
             cache.load(
                             new Cache.Range(
                                     output.disk(), session.adapter().fileOf(output), run.offset(), run.lengthBytes()),
                             run.delayNanos())
-                    .thenAccept(outcome -> timers.execute(() -> ended.accept(outcome)));
+                    .thenAccept(diskBytes -> timers.execute(() -> readOnEnded(run, diskBytes)));
         } else {
-            timers.execute(() -> ended.accept(Load.Outcome.FAILED));
+            timers.execute(() -> readOnEnded(run, -1));
         }
     }
 
@@ -139,17 +136,20 @@ final class SchedulerActions implements HostScheduler.Actions {
                 block.output().disk(), session.adapter().fileOf(block.output()), block.offset(), block.sizeBytes());
     }
 
-    private void loadEnded(Load load, Load.Outcome outcome) {
+    private void readOnEnded(ReadOn run, long diskBytes) {
+        session.meter().saved().readInOneRun(diskBytes, run.lengthBytes());
+        Load.Outcome outcome = Load.Outcome.of(diskBytes, run.lengthBytes());
+        session.scheduler().readOnEnded(run, outcome, session.heard(timers.nanoTime()));
+    }
+
+    private void loadEnded(Load load, long diskBytes) {
+        Block run = load.range();
+        Load.Outcome outcome = Load.Outcome.of(diskBytes, run.sizeBytes());
         if (outcome != Load.Outcome.FAILED) {
-            session.counts().readAheadBytes += load.range().sizeBytes();
-            session.meter().loaded(load.range(), timers.nanoTime());
+            session.counts().readAheadBytes += run.sizeBytes();
+            session.meter().loaded(run, timers.nanoTime());
         }
-        if (outcome == Load.Outcome.FROM_DISK) {
-            Block run = load.range();
-            session.meter()
-                    .saved()
-                    .readInOneRun(run.sizeBytes(), run.sizeBytes() / (run.endPartition() - run.firstPartition()));
-        }
+        session.meter().saved().readInOneRun(diskBytes, run.sizeBytes() / (run.endPartition() - run.firstPartition()));
         session.scheduler().loadEnded(load, outcome, session.heard(timers.nanoTime()));
     }
 }

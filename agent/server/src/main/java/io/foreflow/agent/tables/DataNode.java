@@ -126,7 +126,7 @@ public final class DataNode {
                             run.end,
                             run.overtakes,
                             () -> orders.release(stream, call.chunkAt(run.end - 1)))
-                    .thenAccept(outcome -> tables.timers.execute(() -> loaded(run, outcome)));
+                    .thenAccept(diskBytes -> tables.timers.execute(() -> loaded(run, diskBytes)));
         }
 
         @Override
@@ -146,12 +146,12 @@ public final class DataNode {
             }
         }
 
-        void loaded(Run run, Load.Outcome outcome) {
-            if (outcome == Load.Outcome.FAILED) {
+        void loaded(Run run, long diskBytes) {
+            if (diskBytes < 0) {
                 letGo();
             }
-            tables.count(run, outcome);
-            disk.scans().loadEnded(run, outcome, tables.timers.nanoTime());
+            tables.count(run, diskBytes);
+            disk.scans().loadEnded(run, Load.Outcome.of(diskBytes, run.sizeBytes()), tables.timers.nanoTime());
             unuse();
         }
 

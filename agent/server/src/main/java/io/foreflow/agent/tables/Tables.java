@@ -2,7 +2,6 @@ package io.foreflow.agent.tables;
 
 import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.measure.SavedTime;
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.scans.DiskScans;
 import io.foreflow.agent.scheduler.scans.Run;
 import io.foreflow.agent.scheduler.scans.ScanMemory;
@@ -107,11 +106,11 @@ public final class Tables {
         return Optional.ofNullable(disk);
     }
 
-    void count(Run run, Load.Outcome outcome) {
-        if (outcome == Load.Outcome.FROM_DISK) {
-            readBytes.increment((double) run.sizeBytes());
-            saved.readInOneRun(run.sizeBytes(), run.sizeBytes());
-        } else if (outcome == Load.Outcome.FAILED) {
+    void count(Run run, long diskBytes) {
+        if (diskBytes >= 0) {
+            readBytes.increment((double) diskBytes);
+            saved.readInOneRun(diskBytes, run.sizeBytes());
+        } else {
             failedLoads.increment();
             if (failedLoads.count() == SUSPICIOUS_FAILURES && readBytes.count() == 0) {
                 LOG.warn(

@@ -4,7 +4,6 @@ import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.server.Cache;
@@ -190,8 +189,8 @@ final class HookedHost {
 
     private final class Pages implements Cache {
         @Override
-        public CompletableFuture<Load.Outcome> load(Range range) {
-            return CompletableFuture.completedFuture(Load.Outcome.FROM_DISK);
+        public CompletableFuture<Long> load(Range range) {
+            return CompletableFuture.completedFuture(range.lengthBytes());
         }
 
         @Override

@@ -18,6 +18,7 @@ class SavedTimeTest {
 
     @BeforeEach
     void begin() {
+        saved.readInOneRun(MB, MB);
         passTenSeconds(0, 0, 0);
     }
 
@@ -62,11 +63,23 @@ class SavedTimeTest {
         assertThat(saved.seconds()).isBetween(-1e-9, 1e-9);
     }
 
+    @Test
+    void theDisksAreLookedAtOnlyWhileTheyReadForTheAgent() {
+        assertThat(saved.wantsReading(nowNanos + 2_000_000_000L)).isTrue();
+        passTenSeconds(0, 0, 0);
+        saved.readInOneRun(0, MB);
+        assertThat(saved.wantsReading(nowNanos + 100_000_000_000L)).isFalse();
+
+        saved.readInOneRun(MB, MB);
+        assertThat(saved.wantsReading(nowNanos)).isTrue();
+    }
+
     private void passTenSeconds(long bytes, long busySeconds, long wastedBytes) {
         nowNanos += 10_000_000_000L;
         readBytes += bytes;
         busyMillis += 1000 * busySeconds;
         var disk = new DeviceCounts(readBytes / MB, readBytes, 0, busyMillis, 0, busyMillis);
-        saved.endPeriod(new Devices.Reading(Map.of(Path.of("sda"), disk), List.of(), MB), wastedBytes, nowNanos);
+        saved.endPeriod(new Devices.Reading(Map.of(Path.of("sda"), disk), List.of(), MB), nowNanos);
+        saved.takeBack(wastedBytes);
     }
 }

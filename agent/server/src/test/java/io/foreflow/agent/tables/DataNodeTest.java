@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.measure.SavedTime;
-import io.foreflow.agent.scheduler.Load.Outcome;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.scheduler.scans.ScanMemory;
 import io.foreflow.agent.server.pagecache.BlockDisk;
@@ -26,7 +25,7 @@ class DataNodeTest implements BlockDisk {
     private static final long MB = 1 << 20;
     private static final long DEVICE = 7;
 
-    private record Loading(Runnable begun, CompletableFuture<Outcome> ended) {}
+    private record Loading(Runnable begun, CompletableFuture<Long> ended) {}
 
     private final Queue<Loading> loads = new ArrayDeque<>();
     private final List<BlockFiles> flushed = new ArrayList<>();
@@ -69,7 +68,7 @@ class DataNodeTest implements BlockDisk {
         node.asked(1, 0);
 
         while (!loads.isEmpty()) {
-            endLoad(Outcome.FAILED);
+            endLoad(-1);
         }
 
         assertThat(released).containsExactly(Orders.ALL);
@@ -99,8 +98,8 @@ class DataNodeTest implements BlockDisk {
         assertThat(loads).hasSize(2);
 
         node.closed();
-        endLoad(Outcome.FROM_DISK);
-        endLoad(Outcome.FROM_DISK);
+        endLoad(Integer.MAX_VALUE);
+        endLoad(Integer.MAX_VALUE);
         assertThat(heap.takenBytes()).isZero();
     }
 
@@ -159,13 +158,13 @@ class DataNodeTest implements BlockDisk {
         return new BlockCall("/blk_1", "/blk_1.meta", device, 64 * MB, start, end, "client").encode();
     }
 
-    private void endLoad(Outcome outcome) {
-        loads.remove().ended.complete(outcome);
+    private void endLoad(long diskBytes) {
+        loads.remove().ended.complete(diskBytes);
         timers.passMillis(1);
     }
 
     @Override
-    public CompletableFuture<Outcome> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
+    public CompletableFuture<Long> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
         Loading load = new Loading(begun, new CompletableFuture<>());
         loads.add(load);
         return load.ended;

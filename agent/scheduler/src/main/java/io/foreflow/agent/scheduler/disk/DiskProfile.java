@@ -49,7 +49,7 @@ public final class DiskProfile {
     private static final int FIRST_CALIBRATIONS = 2;
 
     /** The rate of a disk that seeks, until it is measured. */
-    private static final int USUAL_SEEKS_PER_SECOND = 150;
+    public static final int USUAL_SEEKS_PER_SECOND = 150;
 
     private static final int UNSEEN = Integer.MAX_VALUE;
 

@@ -1,6 +1,5 @@
 package io.foreflow.agent.server.pagecache;
 
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,12 +9,12 @@ public interface BlockDisk {
     record BlockFiles(String data, String checksums, int uid) {}
 
     /**
-     * Loads bytes {@code [start, end)} and their checksums. It completes on any thread, and never exceptionally.
+     * Loads bytes {@code [start, end)} and their checksums. It completes as the cache's loads do.
      *
      * @param overtakes whether it goes past the loads that were asked for earlier
      * @param begun runs, on any thread, once a reader would wait for this load and start no read of its own
      */
-    CompletableFuture<Load.Outcome> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun);
+    CompletableFuture<Long> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun);
 
     void drop(BlockFiles files, long start, long end);
 

@@ -3,7 +3,6 @@ package io.foreflow.agent.server.pagecache;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.foreflow.agent.frameworks.files.RegularFile;
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,20 +49,17 @@ public final class BlockPages implements BlockDisk {
     }
 
     @Override
-    public CompletableFuture<Load.Outcome> load(
-            BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
+    public CompletableFuture<Long> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
         return CompletableFuture.supplyAsync(() -> startReading(files, start, end), overtakes ? overtakers : starter)
                 .thenCompose(deviceBytes -> {
                     if (deviceBytes < 0) {
-                        return CompletableFuture.completedFuture(Load.Outcome.FAILED);
+                        return CompletableFuture.completedFuture(deviceBytes);
                     }
                     begun.run();
-                    Load.Outcome outcome =
-                            2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
                     return overtakes || deviceBytes == 0
-                            ? CompletableFuture.completedFuture(outcome)
+                            ? CompletableFuture.completedFuture(deviceBytes)
                             : CompletableFuture.runAsync(() -> awaitByte(files, end - 1), waiter)
-                                    .thenApply(arrived -> outcome);
+                                    .thenApply(arrived -> deviceBytes);
                 });
     }
 

@@ -1,7 +1,6 @@
 package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.frameworks.files.RegularFile;
-import io.foreflow.agent.scheduler.Load;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,11 +67,11 @@ final class DiskPages {
         dropper = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("drop-" + disk, true));
     }
 
-    CompletableFuture<Load.Outcome> load(Path path, long start, long end) {
+    CompletableFuture<Long> load(Path path, long start, long end) {
         // Pages that are there already must not wait behind those that are on their way.
         return startLoad(path, start, end)
                 .thenCompose(deviceBytes -> deviceBytes < 0
-                        ? CompletableFuture.completedFuture(Load.Outcome.FAILED)
+                        ? CompletableFuture.completedFuture(deviceBytes)
                         : CompletableFuture.supplyAsync(
                                 () -> awaitPages(path, start, end, deviceBytes), deviceBytes > 0 ? waiter : refresher));
     }
@@ -156,18 +155,15 @@ final class DiskPages {
         }
     }
 
-    private Load.Outcome awaitPages(Path path, long start, long end, long deviceBytes) {
+    private long awaitPages(Path path, long start, long end, long deviceBytes) {
         try (RegularFile file = RegularFile.open(path)) {
             findDevice(path);
             // Activating would read what has been evicted meanwhile, 64 kB at a time.
             Kernel.startReading(file, start, end, device().pieceBytes());
-            if (!Kernel.activate(file, start, end)) {
-                return Load.Outcome.FAILED;
-            }
-            return 2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
+            return Kernel.activate(file, start, end) ? deviceBytes : -1;
         } catch (IOException e) {
             LOG.debug("Could not read ahead: {}", e.toString());
-            return Load.Outcome.FAILED;
+            return -1;
         }
     }
 

@@ -1,7 +1,6 @@
 package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.frameworks.files.TaskFiles;
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.server.Cache;
 import io.foreflow.agent.session.Timers;
@@ -54,12 +53,12 @@ public final class PageCache implements Cache {
     }
 
     @Override
-    public CompletableFuture<Load.Outcome> load(Range range) {
+    public CompletableFuture<Long> load(Range range) {
         return diskOf(range).load(range.file(), range.offset(), range.end());
     }
 
     @Override
-    public CompletableFuture<Load.Outcome> load(Range range, long delayNanos) {
+    public CompletableFuture<Long> load(Range range, long delayNanos) {
         DiskPages pages = diskOf(range);
         if (pages.device().equals(Device.UNKNOWN)) {
             return load(range);

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A load on its way through its disk's order. The event loop owns this. */
 final class SlicedLoad extends Transfer {
-    final CompletableFuture<Outcome> ended = new CompletableFuture<>();
+    final CompletableFuture<Long> ended = new CompletableFuture<>();
     private final Range range;
     private final DiskPages pages;
     private final DiskOrder order;
@@ -37,7 +37,7 @@ final class SlicedLoad extends Transfer {
                 : Math.max(1, bytes / pieceBytes) * pieceBytes - begunTo % Kernel.PAGE_BYTES;
         slices++;
         pages.load(range.file(), begunTo, begunTo + sizeBytes)
-                .thenAccept(outcome -> timers.execute(() -> sliceEnded(sizeBytes, outcome)));
+                .thenAccept(readBytes -> timers.execute(() -> sliceEnded(sizeBytes, readBytes)));
         begunTo += sizeBytes;
         return sizeBytes;
     }
@@ -47,13 +47,12 @@ final class SlicedLoad extends Transfer {
         return begunTo < range.end();
     }
 
-    private void sliceEnded(long sizeBytes, Outcome outcome) {
-        hasFailed |= outcome == Outcome.FAILED;
-        diskBytes += outcome == Outcome.FROM_DISK ? sizeBytes : 0;
-        order.sliceEnded(sizeBytes, outcome, timers.nanoTime());
+    private void sliceEnded(long sizeBytes, long readBytes) {
+        hasFailed |= readBytes < 0;
+        diskBytes += readBytes;
+        order.sliceEnded(sizeBytes, Outcome.of(readBytes, sizeBytes), timers.nanoTime());
         if (--slices == 0 && !hasMore()) {
-            Outcome read = 2 * diskBytes >= range.lengthBytes() ? Outcome.FROM_DISK : Outcome.WAS_CACHED;
-            ended.complete(hasFailed ? Outcome.FAILED : read);
+            ended.complete(hasFailed ? -1 : diskBytes);
         }
     }
 }

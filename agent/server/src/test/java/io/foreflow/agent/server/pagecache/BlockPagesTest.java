@@ -83,6 +83,9 @@ class BlockPagesTest {
     }
 
     private Outcome load(BlockPages disk, BlockFiles block) {
-        return disk.load(block, 4 * MIB, 8 * MIB, false, begun::incrementAndGet).join();
+        return Outcome.of(
+                disk.load(block, 4 * MIB, 8 * MIB, false, begun::incrementAndGet)
+                        .join(),
+                4 * MIB);
     }
 }

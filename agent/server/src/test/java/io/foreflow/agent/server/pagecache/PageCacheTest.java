@@ -54,6 +54,15 @@ class PageCacheTest {
         assertThat(DiskFiles.loadedBytes(file, 0, 24 * MIB)).isEqualTo(20 * MIB);
     }
 
+    @Test
+    void aLoadThatIsMostlyCachedStillTellsWhatTheDiskRead() throws Exception {
+        DiskFiles.evict(file);
+        load(0, 18 * MIB);
+
+        Range all = new Range(0, file, 0, 24 * MIB);
+        assertThat(LOOP.submit(() -> cache.load(all, 0)).get().join()).isBetween(6L * MIB, 12L * MIB - 1);
+    }
+
     /** Only root may see which list a page is on, but Linux counts what a process has used. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -81,7 +90,7 @@ class PageCacheTest {
                 })
                 .get();
         assertThat(hasMore).isTrue();
-        assertThat(load.ended.join()).isEqualTo(Outcome.FROM_DISK);
+        assertThat(load.ended.join()).isGreaterThanOrEqualTo(20 * MIB);
         assertThat(DiskFiles.loadedBytes(file, MIB, 21 * MIB)).isEqualTo(20 * MIB);
         assertThat(DiskFiles.loadedBytes(file, 0, 24 * MIB)).isEqualTo(20 * MIB);
     }
@@ -220,7 +229,7 @@ class PageCacheTest {
     }
 
     private Outcome load(long offset, long lengthBytes) {
-        return cache.load(new Range(0, file, offset, lengthBytes)).join();
+        return Outcome.of(cache.load(new Range(0, file, offset, lengthBytes)).join(), lengthBytes);
     }
 
     private static long usedBytes() throws IOException {

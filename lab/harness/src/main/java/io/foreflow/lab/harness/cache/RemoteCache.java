@@ -2,7 +2,6 @@ package io.foreflow.lab.harness.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.server.Cache;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
@@ -30,7 +29,7 @@ public final class RemoteCache implements Cache {
     private final EventLoop loop;
     private final Address address;
     private final long sizeBytes;
-    private final Map<String, CompletableFuture<Load.Outcome>> readsById = new HashMap<>();
+    private final Map<String, CompletableFuture<String>> readsById = new HashMap<>();
 
     private @Nullable ChannelFuture connection;
     private long lastId;
@@ -51,12 +50,16 @@ public final class RemoteCache implements Cache {
     }
 
     @Override
-    public CompletableFuture<Load.Outcome> load(Range range) {
+    public CompletableFuture<Long> load(Range range) {
         String id = Long.toString(++lastId);
-        CompletableFuture<Load.Outcome> read = new CompletableFuture<>();
+        CompletableFuture<String> read = new CompletableFuture<>();
         readsById.put(id, read);
         send("read " + id + " " + describe(range));
-        return read;
+        return read.thenApply(word -> switch (word) {
+            case "done" -> range.lengthBytes();
+            case "cached" -> 0L;
+            default -> -1L;
+        });
     }
 
     @Override
@@ -89,25 +92,20 @@ public final class RemoteCache implements Cache {
 
     private void lost() {
         connection = null;
-        List<CompletableFuture<Load.Outcome>> reads = List.copyOf(readsById.values());
+        List<CompletableFuture<String>> reads = List.copyOf(readsById.values());
         readsById.clear();
-        reads.forEach(read -> read.complete(Load.Outcome.FAILED));
+        reads.forEach(read -> read.complete("lost"));
     }
 
     private final class Answers extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf line) {
             String answer = line.toString(UTF_8);
-            CompletableFuture<Load.Outcome> read = readsById.remove(answer.substring(answer.indexOf(' ') + 1));
+            CompletableFuture<String> read = readsById.remove(answer.substring(answer.indexOf(' ') + 1));
             if (read == null) {
                 context.close();
             } else {
-                read.complete(
-                        switch (answer.split(" ", 2)[0]) {
-                            case "done" -> Load.Outcome.FROM_DISK;
-                            case "cached" -> Load.Outcome.WAS_CACHED;
-                            default -> Load.Outcome.FAILED;
-                        });
+                read.complete(answer.split(" ", 2)[0]);
             }
         }
     }

@@ -3,7 +3,6 @@ package io.foreflow.lab.harness.cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.server.Cache;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
@@ -28,7 +27,7 @@ class RemoteCacheTest {
             Cache cache = new RemoteCache(loop, Address.loopback(server.getLocalPort()), 0);
             String[] answers = {"nonsense\n", "x".repeat(100), "", "refused 4\n", "done 5\n"};
             for (int id = 1; id <= answers.length; id++) {
-                CompletableFuture<Load.Outcome> read = CompletableFuture.supplyAsync(
+                CompletableFuture<Long> read = CompletableFuture.supplyAsync(
                                 () -> cache.load(new Cache.Range(0, Path.of("/a b"), 7, 9)), loop)
                         .join();
                 try (Socket link = server.accept()) {
@@ -38,7 +37,7 @@ class RemoteCacheTest {
                     link.shutdownOutput();
                     assertThat(link.getInputStream().read()).isEqualTo(-1);
                 }
-                assertThat(read.join()).isEqualTo(id == answers.length ? Load.Outcome.FROM_DISK : Load.Outcome.FAILED);
+                assertThat(read.join()).isEqualTo(id == answers.length ? 9 : -1);
             }
         } finally {
             Network.stop(loop);
