@@ -210,7 +210,9 @@ public final class PredictiveScheduler implements HostScheduler {
         // One block shows the reducer to the policies, which take over if not all is cached after all.
         Block first = blocks.get(0);
         LocalOutput output = track(first.output(), nowNanos);
-        predictor.askedBy(destination, output);
+        if (destination == host && !output.file.isPrivateToItsWriter()) {
+            inventory.fetchedHere(output);
+        }
         readAhead.requested(output, first, nowNanos);
         probe.check(output, nowNanos);
         return true;
@@ -388,7 +390,7 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     private void expect(LocalShuffle shuffle, int firstPartition, int endPartition, int destination, long nowNanos) {
-        boolean readsFilesItself = destination == host && !predictor.servesOwnHost();
+        boolean readsFilesItself = destination == host && !shuffle.servesOwnHost();
         readAhead.reducerSeen(shuffle, firstPartition, endPartition, readsFilesItself, nowNanos);
         if (shuffle.live) {
             probe.check(shuffle.outputs.first(), nowNanos);

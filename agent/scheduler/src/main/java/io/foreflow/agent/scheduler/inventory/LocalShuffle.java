@@ -150,6 +150,11 @@ public final class LocalShuffle {
                 && id.name().regionMatches(0, other.id.name(), 0, id.name().lastIndexOf('/') + 1);
     }
 
+    /** Whether this host's reducers fetch it. Spark's and Tez's are taken to read its files themselves until one does. */
+    public boolean servesOwnHost() {
+        return isFetchedHere || (!outputs.isEmpty() && outputs.first().file.isFetchedByOwnHost());
+    }
+
     public boolean isAdaptive() {
         return adaptive;
     }

@@ -55,8 +55,6 @@ public final class Predictor {
     private final Announce announce;
     private final long largeBytes;
     private final int host;
-    /** Spark reads its own host's blocks straight from the disk, so they are predicted only once one is fetched. */
-    private boolean servesOwnHost;
 
     private boolean hadLarge;
     private long largeNanos;
@@ -84,7 +82,6 @@ public final class Predictor {
         if (announce != Announce.PREDICTIONS) {
             return;
         }
-        servesOwnHost |= output.file.isFetchedByOwnHost();
         LocalShuffle shuffle = output.shuffle;
         long partitionMaxBytes = partitionMaxBytes(output);
         shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes);
@@ -160,7 +157,6 @@ public final class Predictor {
             arrivedBytes += read.sizeBytes;
             sawLarge(nowNanos);
         }
-        askedBy(destination, read.output);
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
             announcements.dropUnbound(read.output, block.firstPartition(), block.endPartition(), Cause.MISPREDICTED);
             return false;
@@ -242,20 +238,12 @@ public final class Predictor {
         return hadLarge && nowNanos - largeNanos < LARGE_MEMORY_NANOS;
     }
 
-    public void askedBy(int destination, LocalOutput output) {
-        servesOwnHost |= destination == host && !output.file.isPrivateToItsWriter();
-    }
-
     /** Whether a fetch of this block could be a transfer, or a piece of one, or contradict a prediction. */
     public boolean mayConcern(LocalOutput output, Block block) {
         int partitions = Math.max(output.shuffle.rangeMaxPartitions, block.endPartition() - block.firstPartition());
         // The bound spares most blocks a look at their index, which is seldom in the processor's cache.
         boolean mayBeLarge = output.file.partitionMaxBytes() * partitions >= largeBytes;
         return (mayBeLarge && block.sizeBytes() >= largeBytes) || isWorthPredicting(output.shuffle, 0, partitions);
-    }
-
-    public boolean servesOwnHost() {
-        return servesOwnHost;
     }
 
     Accuracy accuracy() {
@@ -386,7 +374,8 @@ public final class Predictor {
         if (destination == Fetch.UNKNOWN_HOST) {
             giveUp(output, firstPartition, endPartition, Cause.MISPREDICTED);
             return;
-        } else if (endPartition > output.file.partitions() || (destination == host && !servesOwnHost)) {
+        } else if (endPartition > output.file.partitions()
+                || (destination == host && !output.shuffle.servesOwnHost())) {
             announcements.dropUnbound(output, firstPartition, endPartition, Cause.REDUCER_GONE);
             return;
         }

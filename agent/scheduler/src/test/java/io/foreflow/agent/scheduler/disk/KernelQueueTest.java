@@ -212,6 +212,15 @@ class KernelQueueTest {
     }
 
     @Test
+    void aLocalReducerIsFollowedThoughOtherShufflesAreFetchedByTheirOwnHost() {
+        host.write(CacheHost.hadoopOutput(97, 0, 0, 1, partition -> 0));
+        host.fetchHere();
+        host.idle(600);
+        host.dropped.clear();
+        aLocalReducersBlocksStayUntilItEnds();
+    }
+
+    @Test
     void aLocalReducersBlocksStayUntilItEnds() {
         host.memoryBytes = 20 * MB;
         List<MapOutput> outputs = host.find(0, 10, 200, 100_000);
