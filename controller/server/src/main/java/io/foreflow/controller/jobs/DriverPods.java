@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Reads Kubernetes' list of Spark's driver pods as runs. A pod's namespace stands for its user. */
 final class DriverPods {
@@ -34,26 +35,28 @@ final class DriverPods {
     }
 
     /** Blocks. A scheduler may delete a pod as soon as it ends, and only the changes since the last listing then tell how it did. */
-    List<JobRun> list() throws IOException {
+    List<JobRun> list(Consumer<IOException> watchFailed) throws IOException {
         // Version 0 is served from the API server's cache.
         JsonNode listing = read("&resourceVersion=0").get(0);
         List<JobRun> runs = new ArrayList<>();
         listing.path("items").forEach(pod -> runs.add(runOf(pod, tagKeys)));
         Set<String> missing = new HashSet<>(runningIds);
         missing.removeAll(JobSource.idsOf(runs));
-        // Before the watch, or one that fails would be tried, and fail, with every later listing.
-        String lastVersion = version;
+        try {
+            if (!missing.isEmpty()) {
+                read("&watch=true&timeoutSeconds=1&resourceVersion=" + version).stream()
+                        .map(change -> change.path("object"))
+                        .filter(pod -> pod.path("status").has("phase"))
+                        .map(pod -> runOf(pod, tagKeys))
+                        .filter(run -> run.getEndMillis() > 0 && missing.remove(run.getId()))
+                        .forEach(runs::add);
+            }
+        } catch (IOException e) {
+            watchFailed.accept(e);
+        }
         runningIds = JobSource.idsOf(
                 runs.stream().filter(run -> run.getEndMillis() == 0).toList());
         version = listing.at("/metadata/resourceVersion").asText();
-        if (!missing.isEmpty()) {
-            read("&watch=true&timeoutSeconds=1&resourceVersion=" + lastVersion).stream()
-                    .map(change -> change.path("object"))
-                    .filter(pod -> pod.path("status").has("phase"))
-                    .map(pod -> runOf(pod, tagKeys))
-                    .filter(run -> run.getEndMillis() > 0 && missing.remove(run.getId()))
-                    .forEach(runs::add);
-        }
         return runs;
     }
 

@@ -88,7 +88,8 @@ final class JobSource {
      */
     List<JobRun> list(long endedSinceMillis, Consumer<List<JobRun>> soFar) throws IOException {
         if (url.contains("/pods?")) {
-            return pods.list();
+            recentEndsFailure = Optional.empty();
+            return pods.list(e -> recentEndsFailure = incomplete("that have just ended", e));
         } else if (!url.endsWith("/ws/v1/cluster/apps")) {
             return read(url);
         }

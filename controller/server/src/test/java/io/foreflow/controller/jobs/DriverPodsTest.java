@@ -2,7 +2,6 @@ package io.foreflow.controller.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -14,7 +13,7 @@ class DriverPodsTest {
     private volatile String pod = "first";
 
     @Test
-    void aWatchThatFailsCostsOneListingAndNotAllLaterOnes() throws IOException {
+    void aWatchThatFailsIsToldOfAndCostsNoListing() throws IOException {
         HttpServer api = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         api.createContext("/", exchange -> {
             try (exchange) {
@@ -29,11 +28,11 @@ class DriverPodsTest {
             assertThat(source.list(0, soFar -> {})).hasSize(1);
 
             pod = "second";
-            assertThatIOException()
-                    .isThrownBy(() -> source.list(0, soFar -> {}))
-                    .withMessageContaining("410");
-
             assertThat(source.list(0, soFar -> {}).get(0).getName()).isEqualTo("second");
+            assertThat(source.missingEnds().orElseThrow()).hasMessageContaining("410");
+
+            assertThat(source.list(0, soFar -> {})).hasSize(1);
+            assertThat(source.missingEnds()).isEmpty();
         } finally {
             api.stop(0);
         }
