@@ -9,10 +9,13 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.Gate;
 import io.foreflow.wire.roster.RosterQuestion;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -30,7 +33,10 @@ public final class RosterWatch implements AutoCloseable {
     private static final long RETRY_MAX_MILLIS = 30_000;
     private static final Logger LOG = LoggerFactory.getLogger(RosterWatch.class);
 
-    private final ScheduledExecutorService thread = Chores.thread("roster");
+    /** Once it has been closed, it ignores work, such as being closed again. */
+    private final ScheduledExecutorService thread =
+            new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("roster", true), new DiscardPolicy());
+
     private final Network network;
     private final RosterClient client;
     private final Runnable look;
