@@ -1,5 +1,5 @@
-# The image of agents and controllers, which also carries the hook's jar. From the repository's root:
-#     ./mvnw package -DskipTests && docker build -f deploy/Dockerfile -t IMAGE dist/target
+# The image of agents and controllers, which also carries the hook's jar. Its context is the
+# directory that holds the archive, which in a checkout is dist/target.
 
 # Any image will do that has Java 17 or newer, glibc and a shell.
 ARG BASE=docker.io/library/eclipse-temurin:17-jre

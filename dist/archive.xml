@@ -40,6 +40,7 @@
         <include>agent</include>
         <include>controller</include>
         <include>*/jvm.options</include>
+        <include>deploy/**</include>
         <include>docs/**</include>
       </includes>
     </fileSet>

@@ -75,4 +75,6 @@ if every pod here was asked for it, and a neighbour's request starts a local red
 
 **A job that succeeded counted as failed** if its driver's pod was deleted between two listings. When a running pod goes missing, the leader now asks for the changes since its last listing.
 
-**Spills are not read ahead.** The agent said that Linux would not tell it which pages are cached. The likely cause, not checked, is that this containerd's default seccomp profile predates `cachestat`.
+**Spills are not read ahead.** The agent said that Linux would not tell it which pages are cached. The chart asks for the runtime's default seccomp profile, which lists the calls that it allows.
+Debian's containerd 1.6.20 names `futex_waitv` and `memfd_secret`, but not `cachestat`. [containerd added it](https://github.com/containerd/containerd/pull/9684) in January 2024, and it needs libseccomp 2.5.5. A newer runtime has not been tried.
+The chart keeps the profile: the agent reads every pod's volumes, and is the last container that should run unconfined. [The other ways to test a page](bugs/spill-on-hung-disk-stops-agent.md) can stop the agent, or read the page.

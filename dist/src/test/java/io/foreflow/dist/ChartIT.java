@@ -40,15 +40,18 @@ class ChartIT {
         assumeTrue(Kubernetes.isInstalled(), "needs " + Kubernetes.PROGRAMS);
         cluster.start();
         Files.createSymbolicLink(home.resolve("source"), Path.of("..").toAbsolutePath());
+        Files.createDirectory(home.resolve("release"));
+        cluster.run("tar xzf source/dist/target/" + System.getProperty("release")
+                + ".tar.gz -C release --strip-components=1");
         cluster.run("kubectl create namespace jobs");
-        cluster.run("helm install ff source/deploy/chart --namespace foreflow --create-namespace"
+        cluster.run("helm install ff release/deploy/chart --namespace foreflow --create-namespace"
                 + " --set image=foreflow:test,sparkNamespaces={jobs},controller.replicas=1,apiServer=" + cluster.url());
     }
 
     @Test
     void anUpgradeKeepsTheAuthorityAndRenewsTheToken() throws Exception {
         JsonNode before = cluster.get("secret/ff-certs").path("data");
-        cluster.run("helm upgrade ff source/deploy/chart --reuse-values --set agent.memory=3Gi");
+        cluster.run("helm upgrade ff release/deploy/chart --reuse-values --set agent.memory=3Gi");
 
         JsonNode after = cluster.get("secret/ff-certs").path("data");
         assertThat(after.get("authority.key")).isEqualTo(before.get("authority.key"));
@@ -60,7 +63,7 @@ class ChartIT {
     @Test
     void onlyAgentsNeedMoreThanARestrictedPodAndThatIsHostPaths() throws Exception {
         String pod = "{\"apiVersion\": \"v1\", \"kind\": \"Pod\", \"metadata\": {\"name\": \"p\"}, \"spec\": %s}";
-        String executor = Files.readString(home.resolve("source/deploy/executor-pod.yaml"))
+        String executor = Files.readString(home.resolve("release/deploy/executor-pod.yaml"))
                 + "      image: spark\nmetadata: {name: p}\n";
         JsonNode controller = podOf("statefulset/ff-controller");
         controller.withArrayProperty("volumes").addObject().put("name", "data");
@@ -117,9 +120,7 @@ class ChartIT {
                 "192.0.2.9");
         Path volume = Files.createDirectories(home.resolve(PODS + "/1/volumes/kubernetes.io~empty-dir/foreflow"));
         Map<String, Integer> ports = mountSettings();
-        String release = System.getProperty("release");
-        cluster.run("tar xzf source/dist/target/" + release + ".tar.gz");
-        String foreflow = "env FOREFLOW_NAME=n1 FOREFLOW_ADDRESS=127.0.0.1 " + release + "/foreflow ";
+        String foreflow = "env FOREFLOW_NAME=n1 FOREFLOW_ADDRESS=127.0.0.1 release/foreflow ";
         cluster.start("controller", foreflow + "controller --config controller.yaml");
         cluster.start("agent", foreflow + "agent --config agent.yaml");
 
@@ -153,7 +154,7 @@ class ChartIT {
                     home.resolve("certs/" + file.getKey()),
                     Base64.getDecoder().decode(file.getValue().asText()));
         }
-        cluster.run("helm upgrade ff source/deploy/chart --reuse-values"
+        cluster.run("helm upgrade ff release/deploy/chart --reuse-values"
                 + " --set agent.settings.framework.kubernetes.api.account="
                 + home.relativize(cluster.as("ff-agent").account())
                 + " --set controller.settings.jobs.kubernetes.account="
