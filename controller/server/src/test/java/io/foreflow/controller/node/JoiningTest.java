@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of hosts that have joined, as controllers, certificates and the hosts themselves change. */
 class JoiningTest {
@@ -207,6 +208,31 @@ class JoiningTest {
                     patiently().until(() -> admits(node, sound));
                     assertThat(admits(node, stolen)).isFalse();
                 }
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A sound node has the same files, and must obey its operator while no controller runs",
+            withExceptions = AssertionError.class)
+    void aNodeWhoseFilesHaveAllGoneBackRefusesAShutOutOperatorThoughNoControllerRuns() throws Exception {
+        try (JoinedCluster cluster = new JoinedCluster(1);
+                StatusServer status = new StatusServer()) {
+            Authority authority = Authority.existing(cluster.certificates);
+            NodeId lost = new NodeId(NodeId.Role.OPERATOR, 1);
+            TlsFiles stolen = authority.issue(lost);
+            TlsFiles own = authority.issue(new NodeId(NodeId.Role.AGENT, 0));
+            Path stale = Files.copy(own.authority(), cluster.root.resolve("stale.pem"));
+            authority.shutOut(lost);
+
+            Network restarted = Network.of(Optional.of(new TlsFiles(stale, own.certificate(), own.key())));
+            try (RosterWatch unused = RosterWatch.start(restarted, cluster.listens)) {
+                Address port = cluster.address();
+                status.listen(port, restarted, Optional::empty);
+                patiently().until(() -> admits(port, authority.issue(NodeId.OPERATOR)));
+
+                assertThat(admits(port, stolen)).isFalse();
             }
         }
     }
