@@ -15,9 +15,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.EpollIoHandle;
@@ -120,27 +118,13 @@ public final class Network {
 
     /** One daemon thread that spends no CPU on waiting. In the last half millisecond before a timer it hears nothing. */
     public static EventLoop dataLoop(String name) {
-        return new SleepingLoop(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), 0);
+        return new SleepingLoop(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), () -> 0);
     }
 
     /** One daemon thread on Linux's own calls, which can also serve Unix sockets. */
     public static EventLoop nativeLoop(String name) {
         return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory())
                 .next();
-    }
-
-    /**
-     * For loops with hundreds of sockets each, where waking for every message would cost as much as handling it. They
-     * let a millisecond's messages gather, as a network card moderates its interrupts.
-     */
-    public static EventLoopGroup crowdedLoops(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(
-                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory()) {
-            @Override
-            protected IoEventLoop newChild(Executor executor, IoHandlerFactory unused, Object... arguments) {
-                return new SleepingLoop(this, executor, TimeUnit.MILLISECONDS.toNanos(1));
-            }
-        };
     }
 
     /** Blocks until the loops have closed their channels and ended, so never call it on one of them. */

@@ -5,6 +5,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Java's selector counts in milliseconds, and Netty spins through a wait that rounds to none. This loop sleeps. */
@@ -14,19 +15,21 @@ final class SleepingLoop extends SingleThreadIoEventLoop {
     /** Netty runs tasks for up to a second before it looks at sockets or timers, if more keep coming. */
     private static final long TASKS_MAX_NANOS = 2_000_000;
 
-    private final long gapNanos;
+    private final LongSupplier gaps;
+    private long gapNanos;
     private long tasksEndNanos;
 
     private long foundNanos = System.nanoTime();
 
-    /** @param gapNanos the least time from one look that finds something on the sockets to the next */
-    SleepingLoop(@Nullable IoEventLoopGroup group, Executor threads, long gapNanos) {
+    /** @param gaps gives the least nanoseconds from one look that finds something on the sockets to the next */
+    SleepingLoop(@Nullable IoEventLoopGroup group, Executor threads, LongSupplier gaps) {
         super(group, threads, NioIoHandler.newFactory());
-        this.gapNanos = gapNanos;
+        this.gaps = gaps;
     }
 
     @Override
     protected int runIo() {
+        gapNanos = gaps.getAsLong();
         if (gapNanos > 0 && !hasTasks()) {
             long nowNanos = System.nanoTime();
             LockSupport.parkNanos(Math.min(delayNanos(nowNanos), foundNanos + gapNanos - nowNanos));

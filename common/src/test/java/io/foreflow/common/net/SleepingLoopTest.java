@@ -14,7 +14,7 @@ class SleepingLoopTest {
 
     @Test
     void tasksThatKeepComingDoNotStarveATimer() throws Exception {
-        EventLoopGroup loops = Network.crowdedLoops("test", 1);
+        EventLoopGroup loops = new CrowdedLoops("test", 1);
         EventLoop loop = loops.next();
         try {
             int before = loop.submit(() -> {

@@ -24,6 +24,7 @@ import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -51,7 +52,7 @@ public final class Controller implements StateMachine {
      *
      * @param planners gives a new planner for each term
      * @param transfersMax announcements are refused while this many transfers are live
-     * @param shards a single thread for each shard
+     * @param shards a single thread for each of its first shards
      * @param wakeLeader asks, from any thread, for {@link #runLeader} to be called soon
      * @param wakePlanner the same for {@link #runPlanner}
      */
@@ -85,7 +86,7 @@ public final class Controller implements StateMachine {
     private final Ledger ledger;
     private final Meters meters;
     private final Watchdog watchdog;
-    private final List<IoShard> shards;
+    private final List<IoShard> shards = new CopyOnWriteArrayList<>();
 
     /** The leader loop replaces these by the next ones. */
     private volatile Parts parts;
@@ -97,6 +98,8 @@ public final class Controller implements StateMachine {
     private volatile @Nullable Tenure tenure;
     private volatile Leadership leadership = Leadership.NONE;
 
+    private volatile List<? extends Executor> shardThreads;
+
     // The leader loop's.
     private long beatNanos;
     private long roundNanos;
@@ -106,13 +109,10 @@ public final class Controller implements StateMachine {
         this.parts = parts;
         this.ledger = new Ledger(parts.history());
         this.meters = new Meters(parts.registry());
-        this.watchdog = new Watchdog(parts.shards(), parts.clockNanos().getAsLong());
+        this.watchdog = new Watchdog(parts.clockNanos().getAsLong());
         this.nextParts = parts;
-        TopologyCheck topologyCheck = new TopologyCheck(parts.topology());
-        this.shards = parts.shards().stream()
-                .map(thread ->
-                        new IoShard(thread, topologyCheck, meters, watchdog, parts.wakeLeader(), parts.clockNanos()))
-                .toList();
+        this.shardThreads = parts.shards();
+        addShards();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
         this.beatNanos = sweptNanos;
@@ -123,7 +123,7 @@ public final class Controller implements StateMachine {
         return Math.min(ROUND_NANOS, topology.hosts().size() * BEAT_GAP_NANOS_PER_HOST);
     }
 
-    /** In the order of {@link Parts#shards}. */
+    /** In the order of their threads. */
     public List<IoShard> shards() {
         return shards;
     }
@@ -151,6 +151,11 @@ public final class Controller implements StateMachine {
                 parts.wallClock(),
                 parts.history(),
                 parts.registry());
+    }
+
+    /** Its next cycle adds a shard for each of these threads beyond those that it has. Safe from any thread. */
+    public void growOnto(List<? extends Executor> threads) {
+        shardThreads = threads;
     }
 
     /** As of the last cycle. Safe from any thread. */
@@ -186,6 +191,7 @@ public final class Controller implements StateMachine {
     public long runLeader(ReplicatedLog log) {
         watchdog.leaderLoop.step();
         followTopology();
+        addShards();
         Tenure held = followLog(log);
         long nowNanos = parts.clockNanos().getAsLong();
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
@@ -280,6 +286,25 @@ public final class Controller implements StateMachine {
         parts.history().record("stopped_leading", "term", leadingTerm);
         leadingTerm = 0;
         parts.wakeLeader().run();
+    }
+
+    private void addShards() {
+        for (List<? extends Executor> threads = shardThreads; shards.size() < threads.size(); ) {
+            Executor thread = threads.get(shards.size());
+            IoShard shard = new IoShard(
+                    thread,
+                    new TopologyCheck(parts.topology()),
+                    meters,
+                    watchdog,
+                    parts.wakeLeader(),
+                    parts.clockNanos());
+            Tenure held = tenure;
+            if (held != null) {
+                shard.lead(held.term());
+            }
+            watchdog.watchShard(thread);
+            shards.add(shard);
+        }
     }
 
     private void followTopology() {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -76,8 +77,9 @@ public final class Watchdog {
     public volatile int replicaCount;
 
     private final Progress applying = new Progress("the log");
-    private final List<Progress> parts = new ArrayList<>(List.of(leaderLoop, ledger, planning, applying, renewals));
-    private final List<Shard> shards = new ArrayList<>();
+    private final List<Progress> parts =
+            new CopyOnWriteArrayList<>(List.of(leaderLoop, ledger, planning, applying, renewals));
+    private final List<Shard> shards = new CopyOnWriteArrayList<>();
     private final Succession succession = new Succession();
     private final Map<Integer, Note> notes = new HashMap<>();
     private long looks;
@@ -91,13 +93,15 @@ public final class Watchdog {
     private volatile List<String> stalled = List.of();
     private volatile BitSet reachedByAny = new BitSet();
 
-    public Watchdog(List<? extends Executor> shardThreads, long nowNanos) {
+    public Watchdog(long nowNanos) {
         lookedNanos = nowNanos;
-        for (Executor thread : shardThreads) {
-            Progress progress = new Progress("I/O shard " + shards.size());
-            shards.add(new Shard(thread, progress, new AtomicBoolean()));
-            parts.add(progress);
-        }
+    }
+
+    /** Safe from any thread. */
+    public void watchShard(Executor thread) {
+        Progress progress = new Progress("I/O shard " + shards.size());
+        shards.add(new Shard(thread, progress, new AtomicBoolean()));
+        parts.add(progress);
     }
 
     /** Safe from any thread. */

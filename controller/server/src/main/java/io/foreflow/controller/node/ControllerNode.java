@@ -69,11 +69,11 @@ public final class ControllerNode implements AutoCloseable {
         id = replica.id();
         server = new ControllerServer(
                 topology,
-                expected,
                 () -> newPlanner(config, topology),
                 config.transfersMax(),
                 HistoryFiles.openWithoutWaiting(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
                 status.metrics());
+        server.prepareFor(expected);
         foresight = new Foresight(
                 server.controller().ledger().runs(),
                 config.jobs().nights(),
@@ -93,6 +93,7 @@ public final class ControllerNode implements AutoCloseable {
         Consumer<Topology> follow = next -> {
             sizes.accept(next.hosts().size());
             watch.follow(next);
+            server.prepareFor(next);
             server.controller().changeTopology(next, () -> newPlanner(config, next));
         };
         server.controller()

@@ -12,11 +12,9 @@ import io.foreflow.protocol.relay.TrunkAcceptor;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -29,53 +27,44 @@ import java.util.function.Supplier;
 /** Gives a {@link Controller} its threads and its port. */
 public final class ControllerServer implements AutoCloseable {
     private static final int HOSTS_PER_SHARD = 200;
-    private static final int SHARDS_MAX = 12;
     private static final int CYCLES_PER_BEAT_MAX = 4;
     private static final int ERRANDS_MAX = 64;
     private static final long REDIAL_MIN_MILLIS = 4000;
 
-    private final List<EventExecutor> threads = new ArrayList<>();
     private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
-    private final EventLoopGroup loops;
+    private final ShardLoops loops;
     private final Controller controller;
     private final Handshakes handshakes;
     private final MeterRegistry registry;
-    private final StepThread leaderLoop;
-    private final StepThread ledger = new StepThread(0);
-    private final StepThread planning = new StepThread(0);
-    private final StepThread watchdog = new StepThread(0);
+    private final StepThread leaderLoop = new StepThread();
+    private final StepThread ledger = new StepThread();
+    private final StepThread planning = new StepThread();
+    private final StepThread watchdog = new StepThread();
 
     public ControllerServer(
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
-        this(topology, topology, planners, transfersMax, history, registry);
-    }
-
-    /** Its threads are as many as suit {@code expected}. */
-    public ControllerServer(
-            Topology topology,
-            Topology expected,
-            Supplier<Planner> planners,
-            long transfersMax,
-            History history,
-            MeterRegistry registry) {
         int cores = Runtime.getRuntime().availableProcessors();
-        int shards = Math.min(expected.hosts().size() / HOSTS_PER_SHARD, Math.min(cores * 3 / 4, SHARDS_MAX));
-        this.loops = shards > 1 ? Network.crowdedLoops("shard", shards) : Network.eventLoops("shard", 1);
-        loops.forEach(threads::add);
+        this.loops = new ShardLoops(cores, () -> controller().shards().size());
         this.handshakes = new Handshakes(Math.max(1, cores / 2));
         this.registry = registry;
-        this.leaderLoop = new StepThread(Controller.beatGapNanos(expected) / CYCLES_PER_BEAT_MAX);
         this.controller = new Controller(new Controller.Parts(
                 topology,
                 planners,
                 transfersMax,
-                threads,
+                threadsFor(topology),
                 leaderLoop::wake,
                 planning::wake,
                 System::nanoTime,
                 InstantSource.system(),
                 history,
                 registry));
+        prepareFor(topology);
+    }
+
+    /** Suits its threads and their pace to a cluster of this size. Safe from any thread. */
+    public void prepareFor(Topology topology) {
+        leaderLoop.gatherNanos = Controller.beatGapNanos(topology) / CYCLES_PER_BEAT_MAX;
+        controller.growOnto(threadsFor(topology));
     }
 
     public Controller controller() {
@@ -107,7 +96,7 @@ public final class ControllerServer implements AutoCloseable {
         TrunkAcceptor acceptor = new TrunkAcceptor(
                 channel -> {
                     network.secure(channel, true, handshakes.of(channel));
-                    PeerHandler.attach(channel, controller.shards().get(threads.indexOf(channel.eventLoop())));
+                    PeerHandler.attach(channel, controller.shards().get(loops.all.indexOf(channel.eventLoop())));
                 },
                 roster);
         Gauge.builder("foreflow.controller.relays.connected", acceptor::trunks)
@@ -145,6 +134,12 @@ public final class ControllerServer implements AutoCloseable {
         Future<?> watch =
                 socket.eventLoop().scheduleWithFixedDelay(look, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
         socket.closeFuture().addListener(closed -> watch.cancel(false));
+    }
+
+    private List<EventLoop> threadsFor(Topology topology) {
+        return loops.all.stream()
+                .limit(Math.max(1, topology.hosts().size() / HOSTS_PER_SHARD))
+                .toList();
     }
 
     private static LongSupplier thenRest(Runnable step) {

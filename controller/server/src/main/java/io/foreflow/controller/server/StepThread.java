@@ -9,14 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** A thread that repeats one step, and rests for as many nanoseconds as that step returns, or until it is woken. */
 final class StepThread implements AutoCloseable {
     private final AtomicBoolean woken = new AtomicBoolean();
-    private final long gatherNanos;
     private volatile @Nullable Thread thread;
     private volatile boolean closed;
 
-    /** @param gatherNanos the part of each rest that no wake cuts short, so that a step finds many messages and not one */
-    StepThread(long gatherNanos) {
-        this.gatherNanos = gatherNanos;
-    }
+    /** The part of each rest that no wake cuts short, so that a step finds many messages and not one. */
+    volatile long gatherNanos;
 
     void start(String name, LongSupplier step, Consumer<Throwable> onFailure) {
         Runnable loop = () -> {

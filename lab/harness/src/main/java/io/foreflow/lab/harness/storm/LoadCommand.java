@@ -2,6 +2,7 @@ package io.foreflow.lab.harness.storm;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.CrowdedLoops;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.Reply;
@@ -62,7 +63,7 @@ public final class LoadCommand implements Callable<Integer> {
         warmUp(config, topology, own.forWarmUp());
         Function<NodeId, Network> networks = node -> Network.of(
                 config.tls().map(files -> TlsFiles.in(files.certificate().resolveSibling(""), node.toString())));
-        connect(Network.crowdedLoops("load", threadsOf(config)), config, topology, networks);
+        connect(new CrowdedLoops("load", threadsOf(config)), config, topology, networks);
 
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
@@ -90,7 +91,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
     private void warmUp(LoadConfig config, Topology topology, Network network) throws InterruptedException {
-        EventLoopGroup loops = Network.crowdedLoops("warm-up", threadsOf(config));
+        EventLoopGroup loops = new CrowdedLoops("warm-up", threadsOf(config));
 
         int hosts = topology.hosts().size();
         try (WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT, network)) {

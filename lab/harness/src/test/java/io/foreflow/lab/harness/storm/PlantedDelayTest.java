@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.CrowdedLoops;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.planner.PlannerSettings;
@@ -39,7 +40,7 @@ class PlantedDelayTest {
     private final NightSpec spec = new NightSpec(1, 200, 7);
     private final Topology topology = StormClusterFiles.topologyOf(HOSTS);
     private final WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT, Network.PLAIN);
-    private final EventLoopGroup loops = Network.crowdedLoops("test", 2);
+    private final EventLoopGroup loops = new CrowdedLoops("test", 2);
     private final EventLoop agentsLoop = loops.next();
 
     private final EventLoop wireLoop = loops.next();
