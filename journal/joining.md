@@ -40,7 +40,18 @@ and a new name for a retired number. Without that reuse, a cloud that replaces 7
 ## The heap
 
 A smaller `-Xms` would slow a large cluster's first storm, and a setting for the size would be wrong as soon as hosts join by themselves. So the controller touches its heap ahead of need, by its count of hosts.
-With three agents it takes 603 to 644 MB, and with 103 it takes 663 to 760 (four runs, three controllers each). At 2,400 hosts the heap is as before. The count of I/O threads is still fixed at a start.
+With three agents it takes 603 to 644 MB, and with 103 it takes 663 to 760 (four runs, three controllers each). At 2,400 hosts the heap is as before.
+
+## The threads
+
+The count of I/O shards was at first fixed at a start, so a cluster that grew to thousands of hosts kept one. None of these was raced.
+
+| Option | Verdict |
+|---|---|
+| Always run twelve | A cluster of three would wake them all at every beat |
+| Run twelve, and skip the beats of empty ones | An empty shard falls up to 64 beats behind the feed, and its first agents would get old news |
+| Move connections to even the load | That ends their sessions |
+| **Add a shard for every 200 hosts, and give each new socket to the emptiest** | Nobody's session ends, and a cluster that starts large gets the same shards as before |
 
 ## Results
 

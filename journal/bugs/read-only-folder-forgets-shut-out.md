@@ -32,5 +32,8 @@ controller, so it needs no signature, and until it has come the node's ports adm
 So what is left is a node with no controllers at all, and a shut-out *operator* at a node whose files have all gone back while no leader answers.
 `JoiningTest.aNodeOfATopologyFileWhoseFilesHaveAllGoneBackStillRefusesWhoeverWasShutOut` fails if either half is removed.
 
+**Why the operator is left.** Refusing every operator until a leader answers would close it. But a sound node has just the same files as one that has gone back, so `mode off` would then fail on every agent
+that restarts while the controllers are down. Both earlier releases were more open: at 9b87c53a one old `authority.pem` and a restart admitted every shut-out node for good, and so did old files in 0.2.0.
+
 **Test.** `CurrentCertificatesTest.aNodeThatCannotWriteItsRecordKeepsOneInTheSharedFolderUntilItCan`, and the one after it. They replace a test that was expected to fail,
 which had started its nodes without a name, and so with no record at all. `TlsTest.aNodeThatStartsUnableToWriteAnyRecordAdmitsNobodyUntilItCan` has the rest.
