@@ -20,13 +20,12 @@ import javax.crypto.spec.SecretKeySpec;
 public class ExcerptCipher {
     private final SecretKeySpec key;
     private final Cipher cipher;
-    private final MessageDigest sha;
+    private final MessageDigest sha = Seal.newSha();
 
     public ExcerptCipher(ByteString key) {
         this.key = new SecretKeySpec(key.toByteArray(), "AES");
         try {
             cipher = Cipher.getInstance("AES/CTR/NoPadding");
-            sha = MessageDigest.getInstance("SHA-256");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
