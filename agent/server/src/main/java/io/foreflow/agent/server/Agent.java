@@ -127,7 +127,8 @@ final class Agent {
                                 loop,
                                 address,
                                 config.scheduler().memoryOrUsual().bytes()))
-                .orElseGet(() -> new PageCache(timers));
+                .orElseGet(() -> new PageCache(
+                        timers, config.scheduler().memory().map(Size::bytes).orElse(Long.MAX_VALUE)));
         cache.bindTo(statusServer.metrics());
         this.control = new AgentClient(
                 loop,
@@ -141,7 +142,6 @@ final class Agent {
         this.marks = marksFor(topology);
         this.session = new Session(
                 timers,
-                config.scheduler().memory().map(Size::bytes).orElse(Long.MAX_VALUE),
                 cache,
                 () -> marks.ifPresent(SocketMarks::clearAll),
                 actions -> Schedulers.create(config.scheduler(), topology, config.host(), actions, control, history),

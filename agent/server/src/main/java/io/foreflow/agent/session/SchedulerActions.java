@@ -19,13 +19,11 @@ final class SchedulerActions implements HostScheduler.Actions {
     private final Session session;
     private final Timers timers;
     private final Cache cache;
-    private final long memoryMaxBytes;
 
-    SchedulerActions(Session session, Timers timers, Cache cache, long memoryMaxBytes) {
+    SchedulerActions(Session session, Timers timers, Cache cache) {
         this.session = session;
         this.timers = timers;
         this.cache = cache;
-        this.memoryMaxBytes = memoryMaxBytes;
     }
 
     @Override
@@ -97,7 +95,7 @@ final class SchedulerActions implements HostScheduler.Actions {
 
     @Override
     public long memoryBytes() {
-        return session.isActive() ? Math.max(0, Math.min(cache.spareBytes(), memoryMaxBytes)) : 0;
+        return session.isActive() ? cache.spareBytes() : 0;
     }
 
     @Override

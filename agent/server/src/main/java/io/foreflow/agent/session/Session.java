@@ -60,10 +60,8 @@ public final class Session {
     private long alarmNanos = NO_ALARM;
     private boolean settleRequested;
 
-    /** {@code memoryMaxBytes} is the most that reading ahead may take, however much is spare. */
     public Session(
             Timers timers,
-            long memoryMaxBytes,
             Cache cache,
             Runnable clearMarks,
             Function<HostScheduler.Actions, HostScheduler> newScheduler,
@@ -73,7 +71,7 @@ public final class Session {
         this.nowNanos = timers.nanoTime();
         this.longestTurn = new RecentLongest(nowNanos);
         this.meter = new FetchMeter(shuffle -> mode == Mode.PASS_THROUGH || !trial.includes(shuffle), nowNanos);
-        this.actions = new SchedulerActions(this, timers, cache, memoryMaxBytes);
+        this.actions = new SchedulerActions(this, timers, cache);
         this.guard = new SchedulerGuard(newScheduler.apply(actions), () -> timers.execute(this::applyActivity));
         this.scheduler = guard.guarded;
         this.news = new SchedulerNews(this, scheduler, meter);

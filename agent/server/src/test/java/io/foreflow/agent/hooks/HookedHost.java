@@ -55,7 +55,7 @@ final class HookedHost {
     long leaseLeftNanos;
     long coreWaitNanos;
     final SocketMarks marks = new SocketMarks(new CodePoints(2, 1), now -> leaseLeftNanos, now -> {});
-    final Session session = new Session(timers, 0, new Pages(), marks::clearAll, this::overheard, ToyCalls::new);
+    final Session session = new Session(timers, new Pages(), marks::clearAll, this::overheard, ToyCalls::new);
     final ToyCalls calls = (ToyCalls) session.adapter();
     final Hooks hooks;
 

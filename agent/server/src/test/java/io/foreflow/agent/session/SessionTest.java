@@ -30,8 +30,7 @@ class SessionTest {
     private final FakeTimers timers = new FakeTimers();
     private final Session session = new Session(
             timers,
-            0,
-            new PageCache(new FakeTimers()),
+            new PageCache(new FakeTimers(), 0),
             () -> {},
             actions -> new PredictiveScheduler(
                     SettingsFile.parse(

@@ -39,16 +39,20 @@ public final class PageCache implements Cache {
     private final Int2ObjectMap<DiskPages> disks = new Int2ObjectOpenHashMap<>();
     private final Map<Device, Drive> drives = new HashMap<>();
     private final Timers timers;
+    private final long mostBytes;
     private final AtomicLong lostBytes = new AtomicLong();
     private final SpareMemory memory = new SpareMemory(Path.of("/"));
 
     private final TaskChores tasks = new TaskChores(this::spareBytes, this::loadSpill);
 
-    private volatile long spareBytes = UNKNOWN_SPARE_BYTES;
+    private volatile long spareBytes;
     private boolean warned;
 
-    public PageCache(Timers timers) {
+    /** {@code mostBytes} is the most that reading ahead may take, however much is spare. */
+    public PageCache(Timers timers, long mostBytes) {
+        this.mostBytes = mostBytes;
         this.timers = timers;
+        spareBytes = Math.min(UNKNOWN_SPARE_BYTES, mostBytes);
         watchSpareMemory(Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spare-memory", true)));
     }
 
@@ -164,7 +168,7 @@ public final class PageCache implements Cache {
 
     private void readSpareMemory() {
         try {
-            spareBytes = memory.readShareBytes(lostBytes.get());
+            spareBytes = memory.readShareBytes(lostBytes.get(), mostBytes);
         } catch (IOException | RuntimeException e) {
             if (!warned) {
                 warned = true;

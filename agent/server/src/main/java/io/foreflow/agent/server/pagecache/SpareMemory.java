@@ -89,11 +89,12 @@ public final class SpareMemory {
      * needed first, and reading those again pushes out the next. Only holding less ends that.
      *
      * @param lostBytes how much it has ever taken
+     * @param mostBytes the most that reading ahead may take, however much is spare
      */
-    long readShareBytes(long lostBytes) throws IOException {
+    long readShareBytes(long lostBytes, long mostBytes) throws IOException {
         long newlyLostBytes = lostBytes - knownLostBytes;
         knownLostBytes = lostBytes;
-        long shareBytes = readShareBytes();
+        long shareBytes = Math.min(readShareBytes(), mostBytes);
         smoothBytes = shareBytes < smoothBytes ? shareBytes : smoothBytes + SMOOTHING * (shareBytes - smoothBytes);
         latelyLostBytes = Math.min(smoothBytes / 2, LOSS_FADING * latelyLostBytes + newlyLostBytes);
         return (long) (smoothBytes - latelyLostBytes);

@@ -31,7 +31,7 @@ class PageCacheTest {
 
     private static final AgentLoop LOOP = new AgentLoop(Throwable::printStackTrace);
 
-    private final PageCache cache = new PageCache(LOOP.timers);
+    private final PageCache cache = new PageCache(LOOP.timers, Long.MAX_VALUE);
     private Path file = Path.of("");
 
     @BeforeEach

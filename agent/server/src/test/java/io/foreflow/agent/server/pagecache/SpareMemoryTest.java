@@ -52,16 +52,23 @@ class SpareMemoryTest {
     }
 
     @Test
+    void lostPagesAlsoLowerAShareThatTheSettingBounds() throws IOException {
+        host(150, 4000, 0);
+
+        assertThat(new SpareMemory(root).readShareBytes(50 * MIB, 400 * MIB)).isEqualTo(350 * MIB);
+    }
+
+    @Test
     void lostPagesLowerTheShareForAWhileAndByHalfAtMost() throws IOException {
         SpareMemory memory = new SpareMemory(root);
         host(150, 400, 0);
-        assertThat(memory.readShareBytes(50 * MIB) / MIB).isEqualTo(350);
-        assertThat(memory.readShareBytes(900 * MIB) / MIB).isEqualTo(200);
+        assertThat(memory.readShareBytes(50 * MIB, Long.MAX_VALUE) / MIB).isEqualTo(350);
+        assertThat(memory.readShareBytes(900 * MIB, Long.MAX_VALUE) / MIB).isEqualTo(200);
 
         for (int reading = 0; reading < 300; reading++) {
-            memory.readShareBytes(900 * MIB);
+            memory.readShareBytes(900 * MIB, Long.MAX_VALUE);
         }
-        assertThat(memory.readShareBytes(900 * MIB) / MIB).isEqualTo(399);
+        assertThat(memory.readShareBytes(900 * MIB, Long.MAX_VALUE) / MIB).isEqualTo(399);
     }
 
     @ParameterizedTest
@@ -69,7 +76,8 @@ class SpareMemoryTest {
     void aWarmCacheIsSpareOnWhicheverListItLies(long inactiveMebibytes, long dirtyMebibytes) throws IOException {
         host(150, 300 + 100_000 - inactiveMebibytes, inactiveMebibytes, dirtyMebibytes);
 
-        assertThat(new SpareMemory(root).readShareBytes(0) / MIB).isEqualTo((1024 + 100_000 - dirtyMebibytes) / 2);
+        assertThat(new SpareMemory(root).readShareBytes(0, Long.MAX_VALUE) / MIB)
+                .isEqualTo((1024 + 100_000 - dirtyMebibytes) / 2);
     }
 
     @Test
@@ -88,12 +96,12 @@ class SpareMemoryTest {
     void theShareFallsAtOnceAndRisesSmoothly() throws IOException {
         SpareMemory memory = new SpareMemory(root);
         host(150, 900, 0);
-        memory.readShareBytes(0);
+        memory.readShareBytes(0, Long.MAX_VALUE);
 
         host(150, 100, 0);
-        assertThat(memory.readShareBytes(0) / MIB).isEqualTo(100);
+        assertThat(memory.readShareBytes(0, Long.MAX_VALUE) / MIB).isEqualTo(100);
         host(150, 900, 0);
-        assertThat(memory.readShareBytes(0) / MIB).isEqualTo(300);
+        assertThat(memory.readShareBytes(0, Long.MAX_VALUE) / MIB).isEqualTo(300);
     }
 
     @Test
