@@ -2,7 +2,8 @@
 """Simulates the nights behind docs/performance, and prints their tables: measure.py DIR PART...
 
 Each run leaves its report in DIR, and is not repeated. JOBS says how many run at once, and THREADS how many threads a night
-of 2,400 hosts gets. With JOBS=0 it runs nothing, and prints what DIR has. FOREFLOW names the command, and TRACE the Facebook trace.
+of 2,400 hosts gets. With JOBS=0 it runs nothing, and prints what DIR has. SEEDS lists the seeds,
+FOREFLOW names the command, and TRACE the Facebook trace.
 """
 import hashlib
 import json
@@ -21,7 +22,7 @@ ROOT = Path(__file__).resolve().parents[2]
 FOREFLOW = os.environ.get("FOREFLOW", str(ROOT / "foreflow"))
 JOBS = int(os.environ.get("JOBS", 8))
 OUT = Path(sys.argv[1]).resolve()
-SEEDS = 1, 2, 3
+SEEDS = [int(seed) for seed in os.environ.get("SEEDS", "1,2,3").split(",")]
 wanted = {}
 
 
@@ -126,9 +127,6 @@ def waves():
     row("All", number(over(columns[0], "bound_s", geometric_mean)), *(f"**{pair(cell, geometric_mean)}**" for cell in columns))
     print("Makespans:", *(f"{over(column, 'makespan_s', geometric_mean):.1f}" for column in columns))
     print(f"Read in vain at 1 GB: {over(columns[1], 'read_ahead_unused_bytes', sum) / over(columns[1], 'bytes_expected', sum):.1%}")
-    on, off = ([run(scenario(f"waves-{letter}"), options=options, seed=1) for letter in "abce"]
-               for options in ("", "--scheduler assignments=false"))
-    print(f"Without assignments: {over(off, 'makespan_s', geometric_mean) / over(on, 'makespan_s', geometric_mean) - 1:+.0%}")
 
 
 def large():
@@ -136,6 +134,19 @@ def large():
     for file in sorted(OUT.glob("large-*.yaml")):
         runs = run(file.read_text(), "local"), run(file.read_text()), run(scenario(file.read_text(), "16GB"))
         row(f"`{file.stem}`", number(runs[0]["bound_s"]), *(pair([each]) for each in runs))
+
+
+def twelve():
+    for name in "sim-tiny-blocks", "sim-many-jobs":
+        runs = [run(scenario(name), policy) for policy in ("stock", "local", "local-readahead", "foreflow")]
+        row(f"`{name}`", number(runs[0]["bound_s"]), *(pair([each]) for each in runs))
+
+
+def warehouse():
+    for policy in "stock", "foreflow":
+        runs = [run(scenario("sim-warehouse"), policy, seed=seed) for seed in (1, 2, 3)]
+        keys = "makespan_s", "job_mean_s", "disk_read_bytes", "disk_written_bytes", "disk_seeking_s"
+        row(policy, *(f"{key} {over(runs, key, mean):.4g}" for key in keys))
 
 
 def small():
@@ -166,8 +177,7 @@ def parts(names="sim-240 sim-240-1gbit sim-240-degraded waves-c fast-25g fast-10
     whole = means()
     row("None, in seconds", *(f"{night:,.0f} / {job:.0f}" for night, job in whole))
     for part, without in (("The controller", means(controller=False)), ("Prediction", means("--scheduler announce=arrivals")),
-                          ("Assignments", means("--scheduler assignments=false")), ("Paths", means("--planner paths=false")),
-                          ("Pacing", means("--planner rate_caps=false"))):
+                          ("Assignments", means("--scheduler assignments=false")), ("Paths", means("--planner paths=false"))):
         row(part, *(re.sub(r"[+-]0%", "0%", f"{off[0] / on[0] - 1:+.0%} / {off[1] / on[1] - 1:+.0%}") for on, off in zip(whole, without)))
 
 

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The gates of a host's disks. */
 public final class Gates {
-    /** Of the most time that any of the host's disks needs for what it has left. */
-    private static final double BUSIEST_SHARE = 0.7;
 
     /** By disk. */
     public final List<DiskGate> all;
@@ -82,15 +80,6 @@ public final class Gates {
             double share = gate.queue.bytes == 0 ? 1 : (double) gate.queue.bytes / waitingBytes;
             gate.tick(share * nicBytesPerSecond, nowNanos);
         }
-    }
-
-    /** Whether the disk has about as much left to read as any of the host's. */
-    public boolean isAmongBusiest(int disk) {
-        long most = 0;
-        for (int other = 0; other < all.size(); other++) {
-            most = Math.max(most, inventory.remainingBytes(other));
-        }
-        return inventory.remainingBytes(disk) >= BUSIEST_SHARE * most;
     }
 
     /** Every fetch that is being read from a disk. */

@@ -44,7 +44,7 @@ final class Neighbours implements ReadPolicy {
     /** The fetch's block, of which the cache must hold nothing, and the neighbours that are worth reading with it. */
     Block around(Read read) {
         LocalOutput output = read.output;
-        boolean spare = cache.heldBytes() < UNASKED_SHARE * cache.capacityBytes() && gates.isAmongBusiest(output.disk);
+        boolean spare = cache.heldBytes() < UNASKED_SHARE * cache.capacityBytes();
         return runs.extend(
                 output,
                 read.firstPartition,

@@ -66,7 +66,7 @@ public final class ReadAhead {
         evictions = new Evictions(cache, inventory, spareRuns);
         critical = new CriticalReducers(cache, guide);
         gangs = new GangReads(cache, runs, spareRuns, evictions, guide);
-        workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
+        workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide);
         localReducers = new LocalReducers(cache, gangs, guide);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
         queued = new QueuedFetches(cache, neighbours, this::isLong);

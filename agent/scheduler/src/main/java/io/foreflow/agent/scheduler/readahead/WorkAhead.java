@@ -3,7 +3,6 @@ package io.foreflow.agent.scheduler.readahead;
 import io.foreflow.agent.scheduler.cache.BlockCache;
 import io.foreflow.agent.scheduler.disk.PerDisk;
 import io.foreflow.agent.scheduler.fetch.Read;
-import io.foreflow.agent.scheduler.gate.Gates;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.agent.scheduler.inventory.LocalShuffle;
 import io.foreflow.agent.scheduler.order.Guide;
@@ -37,7 +36,6 @@ final class WorkAhead implements ReadPolicy {
     private final SpareRuns spareRuns;
     private final GangReads gangs;
     private final Guide guide;
-    private final Gates gates;
 
     /** How far one file has been looked at. Nothing is lacking before that. */
     private static final class Cursor {
@@ -68,13 +66,12 @@ final class WorkAhead implements ReadPolicy {
     private final PerDisk<Reference2ObjectLinkedOpenHashMap<LocalShuffle, Files>> unread =
             new PerDisk<>(disk -> new Reference2ObjectLinkedOpenHashMap<>());
 
-    WorkAhead(BlockCache cache, Runs runs, SpareRuns spareRuns, GangReads gangs, Guide guide, Gates gates) {
+    WorkAhead(BlockCache cache, Runs runs, SpareRuns spareRuns, GangReads gangs, Guide guide) {
         this.spareRuns = spareRuns;
         this.cache = cache;
         this.runs = runs;
         this.gangs = gangs;
         this.guide = guide;
-        this.gates = gates;
     }
 
     /** The memory that blocks may have which no running reducer needs. */
@@ -98,7 +95,7 @@ final class WorkAhead implements ReadPolicy {
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
         long roomBytes = (long) spareBytes(cache, gangs) - cache.heldBytes() - cache.headBytes();
-        if (waiter != null || roomBytes <= 0 || !gates.isAmongBusiest(disk)) {
+        if (waiter != null || roomBytes <= 0) {
             return null;
         }
         long startSteps = cache.budget.spentSteps();
