@@ -44,7 +44,7 @@ All four had agents with 5 to 28 MB, so we guessed that such an agent should not
 |---|---|---|
 | 940000038909 | Each path was slower than the disk, so one stream never showed its full rate. Three streams then ran for 70 s at 67 MB/s of 150, with nothing to compare that with | The gate tries one stream fewer, and compares with the most that the network has taken. Comparing alone was not enough: three streams start within 30 ms, so no sample had two |
 | 950000004995 | 80 blocks of 2 MB waited over 90 s behind one stream of 14.7 GB, since only blocks under 1 MB could pass. One was then counted as expired while its connection was busy | A block may pass a stream that has 64 times as much left. No fetch expires while the server could not start on it |
-| 810000009681 | First come, first served leaves a little of every connection for the last limit, and each becomes a stream | Below |
+| 810000009681 | First come, first served leaves a little of every connection for the last limit. Each became a stream, since the memory was taken | Below |
 | 950000002764 | One reply of about 7 GB has a path of 42 MB/s | None. Its last blocks cannot start before the limit, so the audit's allowance for such links stays, and this night is a test of it |
 
 ## After the limit
@@ -58,13 +58,16 @@ These faults are too rare to tune on, so we added one map of 12 to 25 GB to each
 | Windows go only to fetches that are being sent, and divide the memory evenly | -5.3% | -4.6% | 3 |
 | Both | -10.7% | -6.1% | 2 |
 | The second, with a few fetches left as streams | -5.1% | -4.2% | 3 |
-| **The second, with windows that shrink to 1.5 MB and hold two runs** | **-5.5%** | **-4.6%** | **4** |
+| The second, with windows that shrink to 1.5 MB and hold two runs | -5.5% | -4.6% | 4 |
+| **That, and hits that are stuck on their connections give up their memory** | **-5.9%** | **-4.8%** | **5** |
 
-Windows used to go to every fetch that was let go, though all but one on each connection only waited. The last row ends seed 810000009681 in 163 s for 175, with no hold of a minute. It was chosen for that: the other designs that keep the order leave that night failing.
-**So the cause is lessened, and not gone.** The same night passes with 16, 40 and 48 MB, and fails with 20, 24 and 32 MB. `OneHotDiskTest` has one of those as an expected failure.
-The four nights that fail here have agents with 4 to 25 MB. One with 14 MB ends 25% later than before, since its disk could have borne all eight streams.
+Windows used to go to every fetch that was let go, though all but one on each connection only waited. The last row but one passed seed 810000009681 by luck: an unrelated change made it fail again. That trace showed the cause. Of its 28 MB, 19 held small blocks
+whose fetches waited behind the very streams that needed the memory. So we also ran that night with 19 sizes of memory, from 2 to 48 MB. Before, 13 failed. Now two do, at 4 and 8 MB.
 
-**[The new order](../experiments/last-limit/README.md) lost, though it gains most.** It overtakes overdue fetches, and that none is overtaken is a promise. A small job that shared a connection which was left for the limit waited with it,
+**What is left.** With under about 1.5 MB for each connection, the disk still collapses. The five nights that fail above have agents with 4 to 25 MB, and `OneHotDiskTest` has expected failures of that kind.
+One night with 14 MB ends 25% later than before, since its disk could have borne all eight streams.
+
+**[The new order](../experiments/last-limit/README.md) lost, though it gains most,** and passes with all 19 sizes. It overtakes overdue fetches, and that none is overtaken is a promise. A small job that shared a connection which was left for the limit waited with it,
 and in one night the mean job doubled. Shortest block first was worse: it left another night at 233 s against 140. On Hadoop's one such night, either order made the mean job 17% longer.
 
 Those nights showed two more faults. A fetch that was 17th or later in its connection's line expired at 90 s although its disk was working, even past a set `streams_per_disk`. And on one

@@ -90,7 +90,19 @@ Simulated makespans, as means of two seeds, with one part turned off.
 | Working ahead only at the busiest disks | 85.8 | 332 | 379 | 35.3 | 296 |
 | **Memory reserved for other disks' earlier runs** | 84.7 | 321 | 393 | 35.5 | 295 |
 
-`hadoop-disks` took 68.4 s in every case. The last part was removed. The four before it earn 2% at most here, but were made for Harrow and for hosts of 16 GB, which were not run. They are the next to try.
+`hadoop-disks` took 68.4 s in every case. The last part was removed. The four before it earn 2% at most here, but were made for Harrow and for hosts of 16 GB. Later we turned each off there, in single runs:
+
+| Without | `waves-a`, 16 GB | `waves-c`, 16 GB | 283 random nights, geometric mean | The worst of those | |
+|---|---|---|---|---|---|
+| Nothing | 276 | 295 | | | |
+| Queued fetches | 276 | 302 | +0.6% | +55% | Kept |
+| The controller's turns for gangs | 279 | 310 | Not run | | Kept |
+| Leaving middling blocks out of gangs | Not run | Not run | 0.0% | +2% | [Removed](../experiments/one-order/README.md) |
+| Reading unasked blocks only at the busiest disks | 280 | 294 | -0.1% | +4% | Removed |
+| Urgent fetches beyond a fast disk's limit | Not run | Not run | 0.0% | 0% | Kept, since `DiskGateTest` shows a fetch that needs it |
+
+Harrow itself takes hours of processor time for each. [Its small copy](../experiments/foresight/small-harrow.py) ended at the same instant without the first, the second or the fourth, and none of its jobs has blocks small enough for gangs.
+That copy took 6,701 s against a bound of 2,335, with 6,519 timeouts. Its blocks are three times Harrow's, so its disks pass the last limit. We did not look further.
 
 ## What is left
 

@@ -7,7 +7,10 @@ import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.simulator.policy.Tuning;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All reducers want one map's output, which takes its disk a minute or more. */
@@ -31,10 +34,20 @@ class OneHotDiskTest {
         assertThat(report.makespanS()).isLessThan(1.25 * report.boundS());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {24, 29, 32, 40})
+    void noLaterFetchIsHeldForAMinute(int megabytes) {
+        assertThat(holdsOfAMinute(megabytes)).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(value = "later fetches wait behind that collapse", withExceptions = AssertionError.class)
-    void noLaterFetchIsHeldForAMinute() {
-        String night = new RandomNight(810_000_009_681L).toString().replace("agent_memory: 28MB", "agent_memory: 20MB");
+    void norIsOneWithVeryLittleMemory() {
+        assertThat(holdsOfAMinute(8)).isEmpty();
+    }
+
+    private static List<String> holdsOfAMinute(int megabytes) {
+        String night = new RandomNight(810_000_009_681L).toString().replace("memory: 28", "memory: " + megabytes);
         Scenario scenario = SettingsFile.parse(night, Scenario.class);
         Simulation simulation = new Simulation(scenario, Policy.FOREFLOW, Tuning.DEFAULT);
         HoldAudit holds = new HoldAudit(scenario.cluster());
@@ -42,7 +55,7 @@ class OneHotDiskTest {
 
         simulation.run(1);
 
-        assertThat(holds.tooLong()).isEmpty();
+        return holds.tooLong();
     }
 
     @Test

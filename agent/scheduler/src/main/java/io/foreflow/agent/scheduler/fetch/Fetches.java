@@ -23,6 +23,8 @@ public final class Fetches {
     /** A tick looks at only so many of the oldest fetches. */
     private static final int OVERDUE_LOOKS_MAX = 4096;
 
+    private static final int EVICTIONS_MAX = 256;
+
     private final HostScheduler.Actions actions;
     private final BlockCache cache;
     private final Guide guide;
@@ -181,6 +183,9 @@ public final class Fetches {
 
     /** Lets go of the fetches that have been held for too long. */
     public void tick(long nowNanos) {
+        if (longReads.takeRefusal()) {
+            evictStuckHits(nowNanos);
+        }
         for (Read read : held.stream()
                 .takeWhile(read -> nowNanos - read.arrivedNanos >= Deadlines.OVERDUE_NANOS)
                 .limit(OVERDUE_LOOKS_MAX)
@@ -192,6 +197,20 @@ public final class Fetches {
                 unrouted.add(read);
             }
         }
+    }
+
+    /** They wait behind long blocks, which collapse their disk for lack of that memory. */
+    private void evictStuckHits(long nowNanos) {
+        held.stream()
+                .limit(OVERDUE_LOOKS_MAX)
+                .filter(read -> read.stage == Read.Stage.QUEUED
+                        && read.window == null
+                        && read.connection.quietNanos(nowNanos) > Deadlines.QUIET_NANOS)
+                .limit(EVICTIONS_MAX)
+                .forEach(read -> {
+                    cache.evict(read.output, read.firstPartition, read.endPartition, partition -> true);
+                    reroute(read.output, read.firstPartition, read.endPartition);
+                });
     }
 
     /** It leaves some only when the budget is spent. */

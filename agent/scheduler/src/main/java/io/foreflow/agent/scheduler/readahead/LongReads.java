@@ -69,6 +69,8 @@ public final class LongReads {
     /** The open windows that had no turn. They divide the memory evenly. */
     private int adopted;
 
+    private boolean hasRefused;
+
     public LongReads(Loads loads, BlockCache cache, Evictions evictions, Gates gates, long seekBytes) {
         this.loads = loads;
         this.cache = cache;
@@ -109,12 +111,22 @@ public final class LongReads {
      */
     public boolean adopt(Read read, long nowNanos) {
         long bytes = adoptedMinBytes();
-        if (bytes > cache.freeBytes() || bytes > read.remainingBytes()) {
+        if (bytes > read.remainingBytes()) {
+            return false;
+        } else if (!evictions.makeRoomForAsked(bytes, nowNanos)) {
+            hasRefused = true;
             return false;
         }
         adopted++;
         open(read, new Window(false), bytes, nowNanos);
         return true;
+    }
+
+    /** Whether a fetch has found no memory to be adopted since this was last asked. */
+    public boolean takeRefusal() {
+        boolean had = hasRefused;
+        hasRefused = false;
+        return had;
     }
 
     private void open(Read read, Window window, long windowBytes, long nowNanos) {
