@@ -127,7 +127,9 @@ final class Kubernetes implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        started.forEach(process -> process.destroyForcibly().onExit().join());
+        started.stream()
+                .filter(Process::isAlive)
+                .forEach(process -> process.destroyForcibly().onExit().join());
         ports.close();
     }
 }

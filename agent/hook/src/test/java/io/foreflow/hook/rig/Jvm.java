@@ -70,6 +70,9 @@ public final class Jvm implements AutoCloseable {
 
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        // onExit goes by the process ID, so for one that ended long ago it would wait for whoever has that now.
+        if (process.isAlive()) {
+            process.destroyForcibly().onExit().join();
+        }
     }
 }

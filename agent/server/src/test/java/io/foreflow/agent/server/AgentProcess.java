@@ -108,7 +108,9 @@ final class AgentProcess implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        started.forEach(agent -> agent.destroyForcibly().onExit().join());
+        started.stream()
+                .filter(Process::isAlive)
+                .forEach(agent -> agent.destroyForcibly().onExit().join());
         threads.shutdownNow();
         client.close();
         files.close();
