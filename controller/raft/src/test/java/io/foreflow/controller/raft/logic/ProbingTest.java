@@ -2,6 +2,7 @@ package io.foreflow.controller.raft.logic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.controller.raft.Notebook;
 import io.foreflow.controller.raft.disk.DiskStorage;
 import io.foreflow.wire.replica.Answer;
@@ -144,5 +145,23 @@ class ProbingTest implements Loop {
         answer(1, 100, probes.get(1).toBuilder().setIncarnation(7).build());
 
         assertThat(awaited()).containsExactly(1, 2, 3, 4);
+    }
+
+    /** A note says which formats its sender reads, so a newcomer's could have the log written in one that the holder cannot. */
+    @Test
+    void aNewcomerThatHoldsNoPlaceCannotReplaceTheHoldersNote() {
+        replica.receive(1, noteOf(100, "holder"));
+        replica.receive(1, noteOf(200, "newcomer"));
+
+        assertThat(ByteString.copyFrom(replica.exchangeNotes(new byte[0]).get(1))
+                        .toStringUtf8())
+                .isEqualTo("holder");
+    }
+
+    private static PeerMessage noteOf(long incarnation, String text) {
+        return PeerMessage.newBuilder()
+                .setIncarnation(incarnation)
+                .setNote(ByteString.copyFromUtf8(text))
+                .build();
     }
 }
