@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""usage: plant.py DIR...  Spoils one event of a record at a time. The judge must notice each, and each must fit some record."""
+import collections
+import sys
+
+from judge import FALLBACK, MS, SECOND, Judge, at, routes, transfers
+from record import Record
+
+
+def forget(kind, facts):
+    """Adds a single fact that was acknowledged, and that no leader knows."""
+    def spoil(record):
+        before = at(record["leader_knows"][-1])
+        starts = {event["who"]: at(event) for event in record["receiver_started"] if at(event) < before}
+        event = [event for event in record["acknowledged"]
+                 if starts[event["who"]] < at(event) < before and event["term"] < record["leader_knows"][-1]["term"]][-1]
+        record[kind].append(event | {transfers: {"sequences": [[10**9, 10**9 + 1]]}, routes: {"destinations": [[10**9, 1]]}}[facts])
+    return spoil
+
+
+def add(record, kind, event):
+    record[kind] = sorted([*record[kind], event], key=at)
+
+
+def follow_the_deposed(record):
+    office = record["took_office"][-1]
+    add(record, "steered", record["steered"][0] | {"term": office["term"] - 1, "last_us": at(office) + 1})
+
+
+def stay_late(kind, field):
+    def spoil(record):
+        event = record[kind][-1]
+        agent = "agent" + event.get("host", event["who"])[-1]
+        event[field] = Judge(record).leases[agent].asked[-1] + FALLBACK + MS
+    return spoil
+
+
+def renew_without_a_leader(record):
+    judge = Judge(record)
+    fault = [each for each in record.faults if each.kind == "pause" and each.healed - each.struck > SECOND
+             and judge.leader_at(each.began)["who"] in each.victims][0]
+    frame = [each for each in record["epoch_accepted"] if at(each) < fault.began][-1]
+    for kind in "epoch_accepted", "lease_began":
+        add(record, kind, frame | {"at_us": fault.struck + 500 * MS, "nonce_age_us": 0})
+
+
+def resume_late(record):
+    [key for key in Judge(record).figures if key == "failover_max_ms"][0]
+    record["lease_began"] = [lease for lease in record["lease_began"] if not any(
+        0 < at(lease) - fault.began < fault.struck - fault.began + SECOND for fault in record.faults)]
+
+
+def never_acknowledge(record):
+    leases = Judge(record).leases
+    event = [each for each in record["announced"] if leases[each["who"]].term_at(at(each))
+             == leases[each["who"]].term_at(at(each) + FALLBACK) is not None][-1]
+    event["sequences"] = [[10**9, 10**9 + 1]]
+
+
+def hold_on(record):
+    fault = [each for each in record.faults if each.victims == {"agent0"} and each.kind == "kill"
+             and not record.faults_within(each.began, each.healed, "server")][0]
+    end = fault.struck + FALLBACK + MS
+    add(record, "held", [each for each in record["held"] if each["who"].startswith("server0")][0]
+        | {"from_us": fault.began, "awake_us": end, "at_us": end, "thread": 0})
+
+
+def be_ready_early(record):
+    fault = [each for each in record.faults if each.kind == "wipe"][0]
+    [status for status in record["status"] if status["who"] in fault.victims and status["from_us"] > fault.healed
+     ][0].update(ready=True, applied_index=0)
+
+
+PLANTS = [
+    ("a wrong sum", "answers", lambda record: record["sums"][0]["rows"][0].__setitem__(2, 1)),
+    ("a wrong byte", "blocks", lambda record: record["got"][0].update(checksum=1)),
+    ("a block twice", "endings", lambda record: record["got"].append(record["got"][0])),
+    ("a block that never comes", "endings", lambda record: record["got"].pop(0)),
+    ("a reducer that lacks a block", "reducers", lambda record: record["fetched"][0]["maps"].pop()),
+    ("two blocks swapped", "reducers", lambda record: record["fetched"][0]["checksums"].reverse()),
+    ("a failed fetch", "failures", lambda record: record["failed"].append(record["got"].pop(0) | {"why": "planted"})),
+    ("a task run again", "failures", lambda record: record["task"][0].update(attempt=1)),
+    ("a failed job", "jobs", lambda record: record["application_exited"][0].update(status=1)),
+    ("a lost transfer", "ledgers", forget("acknowledged", transfers)),
+    ("a lost destination", "ledgers", forget("binding_acknowledged", routes)),
+    ("an emptied replica that is ready", "returns", be_ready_early),
+    ("an older epoch", "epochs", lambda record: record["epoch_accepted"][-1].update(sequence=-1)),
+    ("an old nonce", "epochs", lambda record: record["epoch_accepted"][-1].update(nonce_age_us=161 * MS)),
+    ("two leaders", "terms", lambda record: add(record, "took_office", record["took_office"][-1] | {"who": "another"})),
+    ("steering by a deposed leader", "handovers", follow_the_deposed),
+    ("rules that outlast a lease", "rules", lambda record: record.update(
+        rules=[table for table in record["rules"] if table["held"]] or record["rules"][0])),
+    ("a lease with no leader", "late lease", renew_without_a_leader),
+    ("a lease with no acknowledgement", "late acknowledgement", never_acknowledge),
+    ("steering at 201 ms", "late steering", stay_late("steered", "last_us")),
+    ("a mark at 201 ms", "late mark", stay_late("marked", "sent_us")),
+    ("a failover of over 1 s", "late failover", resume_late),
+    ("a release at 201 ms", "late release", hold_on),
+    ("an endless hold", "late hold", lambda record: record["held"][0].update(from_us=at(record["held"][0]) - 180 * SECOND)),
+]
+
+if __name__ == "__main__":
+    caught, missed = collections.Counter(), collections.Counter()
+    for directory in sys.argv[1:]:
+        before = set(Judge(Record(directory)).broken)
+        for name, complaint, spoil in PLANTS:
+            try:
+                spoil(record := Record(directory))
+            except IndexError:
+                continue  # This record has no such event.
+            noticed = any(line.startswith(complaint) for line in set(Judge(record).broken) - before)
+            (caught if noticed else missed)[name] += 1
+    for name, _, _ in PLANTS:
+        print(f"{name}: caught {caught[name]}, missed {missed[name]}")
+    sys.exit(bool(missed) or len(caught) < len(PLANTS))
