@@ -81,6 +81,17 @@ class ArchiveIT {
         }
     }
 
+    /** YARN kills a host's containers if the script that 0.2.0 had it call is missing, or prints ERROR. */
+    @Test
+    void theHealthScriptThatEarlierNodeManagersCallPassesWithNoAgent() throws Exception {
+        Process script = new ProcessBuilder(home.resolve("yarn/node-health.sh").toString())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(script.getInputStream()).isEmpty();
+        assertThat(script.waitFor()).isZero();
+    }
+
     /** A server's option must outlast the release that printed it. */
     @Test
     void theHooksOptionGoesThroughTheLinkThatAnUpgradeMoves() throws Exception {
