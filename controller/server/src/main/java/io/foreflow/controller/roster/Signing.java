@@ -1,5 +1,6 @@
 package io.foreflow.controller.roster;
 
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.authority.Signer;
 import io.foreflow.common.model.NodeId;
@@ -18,6 +19,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** A controller's use of the authority's key. One thread owns it. */
 final class Signing {
@@ -32,6 +34,7 @@ final class Signing {
         this.replica = replica;
         this.self = new NodeId(NodeId.Role.CONTROLLER, replica.id());
         this.signer = Signer.read(settings.authority(), settings.key());
+        discardOwnIfDamaged();
         renewOwn();
     }
 
@@ -65,6 +68,21 @@ final class Signing {
                 key,
                 Stream.concat(Stream.of(own.getName()), trusted.pardonsFor(node).stream())
                         .toList());
+    }
+
+    /** The pair can be made again, and a replica that refused to start could leave the others without a leader. */
+    private void discardOwnIfDamaged() throws IOException {
+        try {
+            NodeKey.in(ownFiles().key());
+            if (Files.exists(ownFiles().certificate())) {
+                Certificates.listedIn(ownFiles().certificate());
+            }
+        } catch (BadInputException damage) {
+            LoggerFactory.getLogger(Signing.class)
+                    .warn("Making a new key and certificate, since {}", damage.getMessage());
+            Files.deleteIfExists(ownFiles().certificate());
+            Files.delete(ownFiles().key());
+        }
     }
 
     private void renewOwn() throws IOException {

@@ -1,0 +1,44 @@
+package io.foreflow.controller.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.authority.Authority;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.controller.raft.ReplicaConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SigningTest {
+    @TempDir
+    Path site;
+
+    @TempDir
+    Path state;
+
+    /** As when the power fails just after a backup has been restored. A majority that restarts waits for every replica. */
+    @ParameterizedTest
+    @CsvSource({"controller0.key, 0", "controller0.key, 100", "controller0.pem, 0", "controller0.pem, 100"})
+    void aControllerMakesItsOwnPairAgainIfThatIsCutShort(String name, int length) throws IOException {
+        Authority.in(site);
+        start();
+        Path file = state.resolve(name);
+        Files.writeString(file, Files.readString(file).substring(0, length));
+
+        assertThat(Certificates.read(start()).findFault(Instant.now())).isEmpty();
+    }
+
+    private TlsFiles start() throws IOException {
+        RosterSettings join = SettingsFile.parse(
+                "{authority: '%1$s/authority.pem', key: '%1$s/authority.key'}".formatted(site), RosterSettings.class);
+        ReplicaConfig replica = SettingsFile.parse(
+                "{id: 0, peers: ['127.0.0.1:7601'], directory: '%s'}".formatted(state), ReplicaConfig.class);
+        return new Signing(join, replica).ownFiles();
+    }
+}
