@@ -17,7 +17,7 @@ HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent / "failover-audit"))
 import stories  # noqa: E402
 from faults import Faults  # noqa: E402
-from machines import HOSTS, background, sh  # noqa: E402
+from machines import HOSTS, sh  # noqa: E402
 
 DEVICE = HERE / "../../lab/spindle/device.sh"
 QUICK = "rate_mb=1000 rpm=20000 seek_ms=0.2 settle_ms=0.1"

@@ -120,8 +120,10 @@ class Judge:
             faults = record.faults_within(event["from_us"] - 30 * SECOND, at(event), f"server{event['host'][-1]}:{event['port']}")
             self.check("failures", any(fault.kind == "kill" for fault in faults), event["why"])
         reruns = [task for task in record["task"] if not task["good"] or task["attempt"] or task["stage_attempt"]]
+        copies = collections.Counter(copy["job"] for copy in record["speculated"])
         reruns += [job for job in record["sums"] if "maps" in job and (
-            job["FAILED_SHUFFLE"] or job["NUM_FAILED_REDUCES"] or job["TOTAL_LAUNCHED_MAPS"] != job["maps"])]
+            job["FAILED_SHUFFLE"] or job["NUM_FAILED_REDUCES"] or job["NUM_FAILED_MAPS"]
+            or job["TOTAL_LAUNCHED_MAPS"] > job["maps"] + copies[job["job"]])]
         for event in reruns + record["mishap"]:
             self.check("failures", any(fault.kind in ("kill", "isolate") for fault in record.faults_within(0, at(event), SITE)),
                        str({key: value for key, value in event.items() if key != "rows"}))

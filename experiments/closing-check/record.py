@@ -56,6 +56,8 @@ class Record(collections.defaultdict):
         for line in open(file, errors="replace"):
             if is_ours and re.search(r"\bERROR\b|^Exception in", line):
                 self["error"].append({"at_us": 0, "line": f"{file.stem}: {line.strip()[:200]}"})
+            elif is_task and (copy := re.search(r"we are speculating task_(\w+)_m_", line)):
+                self["speculated"].append({"at_us": 0, "job": f"job_{copy[1]}"})
             elif is_task and MISHAP.search(line) and (stamp := STAMP.search(line)):
                 second = calendar.timegm(time.strptime(" ".join(stamp.groups()), "%y %m %d %H %M %S"))
                 self["mishap"].append({"at_us": (second + 1) * 10**6, "line": line.strip()[:200]})
