@@ -15,13 +15,9 @@ public final class GuidedActs {
     }
 
     public void add(long nowNanos) {
-        add(1, nowNanos, nowNanos);
-    }
-
-    public void add(long acts, long fromNanos, long toNanos) {
-        firstNanos = count == 0 ? fromNanos : firstNanos;
-        lastNanos = toNanos;
-        count += acts;
+        firstNanos = count == 0 ? nowNanos : firstNanos;
+        lastNanos = nowNanos;
+        count++;
     }
 
     /** Records those since the last call, if there were any. */
