@@ -97,6 +97,7 @@ public final class HookLink {
                         },
                         APART);
         Runnable stopReading = terms.loop().whileReadable(invitation.events(), this::read);
+        whyClosed.thenRun(outbox::close);
         whyClosed.thenAccept(why -> terms.loop().execute(() -> {
             stopReading.run();
             end(why);
@@ -105,7 +106,6 @@ public final class HookLink {
 
     private void end(String why) {
         heard.complete(false);
-        outbox.close();
         APART.execute(() -> {
             invitation.close();
             isOver = true;
