@@ -188,7 +188,7 @@ public final class Hooks {
         boolean isBusy = hook.takeRecentAnswers() >= BUSY_ANSWERS;
         boolean holds = session.isActive()
                 && !starvation.isStarved(timers.nanoTime())
-                && !(isBusy && session.scheduler().hasNothingToGain());
+                && !(session.scheduler().hasNothingToGain() && isBusy);
         boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
         int gatherMillis = holds ? 0 : isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         hook.orders.renew(holds, gatherMillis, paths.marksMillis(timers.nanoTime()));
