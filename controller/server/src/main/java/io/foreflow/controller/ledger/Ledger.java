@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.history.History;
 import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.controller.raft.StateMachine.Snapshot;
-import io.foreflow.controller.roster.RosterLog;
+import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.LedgerEntry;
@@ -13,6 +13,7 @@ import io.foreflow.wire.RunLogChange;
 import io.foreflow.wire.SnapshotHeader;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.StoredReducers;
+import io.foreflow.wire.roster.RosterChange;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -54,7 +55,7 @@ public final class Ledger {
 
     private final FeatureLevel level = new FeatureLevel();
     private final RunLog runs = new RunLog();
-    private final RosterLog roster = new RosterLog();
+    private volatile Roster roster = Roster.EMPTY;
     private final History history;
 
     private volatile StandingPlan plan = StandingPlan.getDefaultInstance();
@@ -101,7 +102,7 @@ public final class Ledger {
     }
 
     /** As of the entries that have been entered. */
-    public RosterLog roster() {
+    public Roster roster() {
         return roster;
     }
 
@@ -155,7 +156,9 @@ public final class Ledger {
             for (Change change : entry.getChangesList()) {
                 apply(change);
             }
-            roster.apply(entry.getRoster());
+            if (!entry.getRoster().isEmpty()) {
+                roster = roster().with(RosterChange.parseFrom(entry.getRoster()));
+            }
             if (entry.getWentBackSeconds() != 0) {
                 loss = new Loss(entry.getWentBackSeconds(), loss.recovering());
             }
@@ -183,7 +186,7 @@ public final class Ledger {
                 .setPlan(plan.toByteString())
                 .setBooks(frozenBooks.size())
                 .setReducerBatches(frozenReducers.size())
-                .setRoster(roster.snapshot())
+                .setRoster(roster.since(0).toByteString())
                 .addAllPositions(positions.snapshot())
                 .setWentBackSeconds(loss.atSeconds())
                 .setRecovering(loss.recovering())
@@ -207,7 +210,7 @@ public final class Ledger {
         level.admit(header.getFormat());
         plan = StandingPlan.parseFrom(header.getPlan());
         runs.restore(RunLogChange.parseFrom(header.getRuns()));
-        roster.restore(header.getRoster());
+        roster = Roster.EMPTY.with(RosterChange.parseFrom(header.getRoster()));
         loss = new Loss(header.getWentBackSeconds(), header.getRecovering());
         positions.restore(header.getPositionsList());
         books.restore(messages, header.getBooks());

@@ -16,6 +16,7 @@ import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.controller.roster.Registrar;
+import io.foreflow.controller.roster.RosterReplica;
 import io.foreflow.controller.server.ControllerServer;
 import io.foreflow.controller.warmup.WarmUp;
 import io.foreflow.controller.watch.Watch;
@@ -97,12 +98,12 @@ public final class ControllerNode implements AutoCloseable {
             server.controller().changeTopology(next, () -> newPlanner(config, next));
         };
         server.controller()
-                .beforeLeading(() ->
-                        registrar.passOn(server.controller().ledger().roster().current(), follow));
+                .beforeLeading(
+                        () -> registrar.passOn(server.controller().ledger().roster(), follow));
         log = logs.start(replica, network, server.controller(), failure::complete);
         server.start(log, failure::complete);
         topologyWatch.ifPresent(file -> file.start(follow));
-        registrar.start(new RosterWriter(server.controller(), log), follow);
+        registrar.start(new RosterReplica(server.controller(), log), follow);
         jobWatch = new JobWatch(config.jobs(), foresight, new RunLogWriter(server.controller(), log), status);
         registerGauges();
         status.health(Runnable::run, () -> status().ready())

@@ -2,6 +2,7 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.CrowdedLoops;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Handshakes;
@@ -27,12 +28,13 @@ import java.util.function.Supplier;
 /** Gives a {@link Controller} its threads and its port. */
 public final class ControllerServer implements AutoCloseable {
     private static final int HOSTS_PER_SHARD = 200;
+    private static final int SHARDS_MAX = 12;
     private static final int CYCLES_PER_BEAT_MAX = 4;
     private static final int ERRANDS_MAX = 64;
     private static final long REDIAL_MIN_MILLIS = 4000;
 
     private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
-    private final ShardLoops loops;
+    private final CrowdedLoops loops;
     private final Controller controller;
     private final Handshakes handshakes;
     private final MeterRegistry registry;
@@ -44,7 +46,9 @@ public final class ControllerServer implements AutoCloseable {
     public ControllerServer(
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
         int cores = Runtime.getRuntime().availableProcessors();
-        this.loops = new ShardLoops(cores, () -> controller().shards().size());
+        int shardsMax = Math.max(1, Math.min(cores * 3 / 4, SHARDS_MAX));
+        this.loops =
+                new CrowdedLoops("shard", shardsMax, () -> controller().shards().size());
         this.handshakes = new Handshakes(Math.max(1, cores / 2));
         this.registry = registry;
         this.controller = new Controller(new Controller.Parts(

@@ -35,6 +35,6 @@ class StoredRosterTest {
         Ledger restored = new Ledger(History.NONE);
         restored.restore(new ByteArrayInputStream(snapshot.toByteArray()));
 
-        assertThat(restored.roster().current().since(0)).isEqualTo(change);
+        assertThat(restored.roster().since(0)).isEqualTo(change);
     }
 }

@@ -10,6 +10,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
+import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
 import io.foreflow.wire.roster.Member;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RosterRulesTest {
-    private final RosterLog log = new RosterLog();
+    private Roster roster = Roster.EMPTY;
     private Instant now = Instant.now();
     private X509Certificate token;
 
@@ -44,20 +45,20 @@ class RosterRulesTest {
                 .setNicBytesPerSecond(1)
                 .setUplinkBytesPerSecond(1)
                 .build();
-        log.apply(rules().change(List.of(), charter).toByteString());
+        roster = roster.with(rules().change(List.of(), charter));
     }
 
     @Test
     void aNumberIsUsedAgainOnlyAfterTwoDaysAndOnlyInItsRack() throws IOException {
         join("a", "r0", "192.0.2.1");
-        log.apply(rules().obey(Order.newBuilder().setRetire("a").build()).toByteString());
+        roster = roster.with(rules().obey(Order.newBuilder().setRetire("a").build()));
         join("b", "r0", "192.0.2.2");
         now = now.plus(RosterRules.NUMBER_KEPT).plusSeconds(1);
         join("c", "r1", "192.0.2.3");
         join("d", "r0", "192.0.2.4");
 
-        assertThat(log.current().members()).map(Member::getName).containsExactly("d", "b", "c");
-        assertThat(log.current().members()).map(Member::getRack).containsExactly(0, 0, 1);
+        assertThat(roster.members()).map(Member::getName).containsExactly("d", "b", "c");
+        assertThat(roster.members()).map(Member::getRack).containsExactly(0, 0, 1);
     }
 
     @Test
@@ -92,10 +93,10 @@ class RosterRulesTest {
                 .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
                 .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8))))
                 .build();
-        log.apply(rules().enrol(claim, token).toByteString());
+        roster = roster.with(rules().enrol(claim, token));
     }
 
     private RosterRules rules() {
-        return new RosterRules(log.current(), now);
+        return new RosterRules(roster, now);
     }
 }

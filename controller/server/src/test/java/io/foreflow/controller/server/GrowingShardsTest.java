@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.CrowdedLoops;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.core.Fixtures;
@@ -52,7 +53,7 @@ class GrowingShardsTest {
     @Test
     void aNewShardGetsTheNewSocketsUntilItHasCaughtUp() {
         AtomicInteger shards = new AtomicInteger(1);
-        ShardLoops loops = new ShardLoops(32, shards::get);
+        CrowdedLoops loops = new CrowdedLoops("shard", 12, shards::get);
         try {
             assertThat(place(3, loops)).containsExactly(0, 0, 0);
             shards.set(2);
@@ -62,7 +63,7 @@ class GrowingShardsTest {
         }
     }
 
-    private static Stream<Integer> place(int sockets, ShardLoops loops) {
+    private static Stream<Integer> place(int sockets, CrowdedLoops loops) {
         return Stream.generate(() -> loops.register(new NioSocketChannel())
                         .syncUninterruptibly()
                         .channel())
