@@ -156,6 +156,15 @@ class DiskStories(stories.Stories):
             self.machines.leader(len(HOSTS))
             time.sleep(3)
 
+    def restore(self):
+        """Every directory is put back from an exact copy, and the power fails before the kernel has written that."""
+        self.begin()
+        for fault in "true", f"cp -a state/{{0}} copy{{0}} && {EMPTY} && cp -a copy{{0}}/. state/{{0}}":
+            with self.faults.killed(*self.machines.controllers, disk=fault):
+                pass
+            self.machines.leader(len(HOSTS))
+        self.faults.of_all_power()
+
     def dead_disk(self):
         """The leader's disk hangs for longer than a replica waits for it."""
         self.begin()

@@ -83,8 +83,18 @@ record Directory(Path path) {
     }
 
     void sync() throws IOException {
-        try (FileChannel directory = FileChannel.open(path)) {
-            directory.force(true);
+        sync(path);
+    }
+
+    void syncAll(String kind) throws IOException {
+        for (long number : numbers(kind)) {
+            sync(file(kind, number));
+        }
+    }
+
+    private static void sync(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(true);
         }
     }
 

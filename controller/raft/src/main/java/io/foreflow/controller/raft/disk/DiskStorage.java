@@ -69,6 +69,9 @@ public final class DiskStorage implements Storage, AutoCloseable {
     public StoredState recover() {
         directory.requireWritable();
         try {
+            // A kill or a restore may have left these in the page cache alone, and all later entries rest on them.
+            directory.syncAll(SegmentLog.LOG);
+            directory.syncAll(SnapshotFiles.SNAPSHOT);
             List<LogRecord> records = new ArrayList<>();
             log.recover(records::add);
             StoredState stored = StoredState.replay(snapshots.recover(), records);

@@ -193,11 +193,6 @@ final class SegmentLog implements Closeable {
     private Open roll() throws IOException {
         if (open != null) {
             open.file().close();
-        } else if (lastSequence > 0) {
-            // A killed process may have left what was recovered in the page cache alone.
-            try (FileChannel recovered = FileChannel.open(directory.file(LOG, lastSequence), WRITE)) {
-                recovered.force(false);
-            }
         }
         FileChannel file = awaitNext();
         Open begun =

@@ -35,7 +35,7 @@ import java.util.zip.CheckedInputStream;
  * </pre>
  */
 record SnapshotFiles(Directory directory) {
-    private static final String SNAPSHOT = "snapshot";
+    static final String SNAPSHOT = "snapshot";
     private static final int MAGIC = 0x4646534e;
     private static final int HEADER_BYTES = 24;
     /** Also the most that is left unsynced, so that the log's own syncs never wait long behind a snapshot. */

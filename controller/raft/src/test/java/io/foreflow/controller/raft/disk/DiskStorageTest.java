@@ -23,6 +23,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +67,31 @@ class DiskStorageTest {
                 assertThat(new String(in.readAllBytes(), UTF_8)).isEqualTo("state");
             }
         }
+    }
+
+    /** A backup that has just been restored is in the page cache alone, and later entries are of no use without it. */
+    @Test
+    void allThatAStartHasReadIsSyncedBeforeAnEntryCountsAsStored() throws IOException {
+        Files.write(path.resolve("log-1"), HexFormat.of().parseHex(LOG_FORMAT_1));
+        Files.write(path.resolve("snapshot-1"), HexFormat.of().parseHex(SNAPSHOT_FORMAT_1));
+        startAndWrite("1GB", entry(3, 3));
+
+        Path syncs = path.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            startAndWrite("1GB", entry(3, 4));
+            recording.dump(syncs);
+        }
+
+        assertThat(RecordingFile.readAllEvents(syncs))
+                .map(sync -> Path.of(sync.getString("path")))
+                .contains(
+                        path.resolve("snapshot-1"),
+                        path.resolve("log-1"),
+                        path.resolve("log-2"),
+                        path.resolve("log-3"),
+                        path);
     }
 
     private void startAndWrite(String quota, LogRecord record) {
