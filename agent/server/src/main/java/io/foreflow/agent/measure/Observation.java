@@ -96,6 +96,7 @@ public final class Observation {
     private final FetchMeter meter;
     private final Devices devices;
     private final CacheSample cache;
+    private final LongSupplier busyNanos;
     private final LongSupplier clockNanos;
     private final Periods fetching = new Periods();
     private final Periods quiet = new Periods();
@@ -112,10 +113,16 @@ public final class Observation {
     private double sinceFetchS = IDLE_S;
 
     public Observation(
-            FetchMeter meter, List<Path> directories, CacheSample.Pages pages, Executor loop, LongSupplier clockNanos) {
+            FetchMeter meter,
+            List<Path> directories,
+            CacheSample.Pages pages,
+            LongSupplier busyNanos,
+            Executor loop,
+            LongSupplier clockNanos) {
         this.meter = meter;
         this.devices = new Devices(directories, loop);
         this.cache = new CacheSample(pages);
+        this.busyNanos = busyNanos;
         this.clockNanos = clockNanos;
     }
 
@@ -128,7 +135,8 @@ public final class Observation {
         } else {
             last = null;
             if (meter.saved().wantsReading(clockNanos.getAsLong())) {
-                devices.read(() -> {}, disks -> meter.saved().endPeriod(disks, clockNanos.getAsLong()));
+                devices.read(() -> {}, disks -> meter.saved()
+                        .endPeriod(disks, busyNanos.getAsLong(), clockNanos.getAsLong()));
             }
         }
     }

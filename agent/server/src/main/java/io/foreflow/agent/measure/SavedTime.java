@@ -17,6 +17,7 @@ public final class SavedTime {
 
     private double readAheadBytes = Double.POSITIVE_INFINITY;
     private long lastNanos;
+    private long lastBusyNanos;
     private long lastWastedBytes;
     private double periodSeeks;
     private long periodBytes;
@@ -37,24 +38,25 @@ public final class SavedTime {
         return last == null ? periodBytes > 0 : nowNanos - lastNanos >= PERIOD_NANOS;
     }
 
-    void endPeriod(Devices.Reading now, long nowNanos) {
+    /** @param busyNanos for how long loads have ever waited, summed over the disks */
+    void endPeriod(Devices.Reading now, long busyNanos, long nowNanos) {
         if (last != null && periodSeeks > 0 && !now.byDevice().isEmpty()) {
             List<DeviceCounts> disks = now.since(last);
             // Tables may lie on other disks, of whose idle time nothing is known.
             double fromDiskShare = Math.min(
                     1, disks.stream().mapToDouble(DeviceCounts::readBytes).sum() / (double) periodBytes);
             double seekingS = periodSeeks * fromDiskShare / DiskProfile.USUAL_SEEKS_PER_SECOND / disks.size();
-            double idleS = (nowNanos - lastNanos) / 1e9
-                    - disks.stream()
-                            .mapToDouble(DeviceCounts::workingS)
-                            .average()
-                            .orElseThrow();
+            // Linux can count a throttled disk as idle while reads wait for it.
+            double busyS = Math.max(
+                    disks.stream().mapToDouble(DeviceCounts::workingS).sum(), (busyNanos - lastBusyNanos) / 1e9);
+            double idleS = (nowNanos - lastNanos) / 1e9 - busyS / disks.size();
             // Seeks that fit into the disks' idle time delay little.
             seconds += seekingS * seekingS / (seekingS + Math.max(1e-3, idleS));
             creditedBytes += periodBytes;
         }
         last = periodBytes > 0 ? now : null;
         lastNanos = nowNanos;
+        lastBusyNanos = busyNanos;
         readAheadBytes = (double) now.readAheadBytes();
         periodSeeks = 0;
         periodBytes = 0;

@@ -164,6 +164,7 @@ final class Agent {
                 session.meter(),
                 framework.disks(),
                 (output, offset) -> new PageProbe(session.adapter().fileOf(output), offset),
+                cache::busyNanos,
                 loop,
                 timers::nanoTime);
     }

@@ -57,6 +57,11 @@ public interface Cache {
         return 0;
     }
 
+    /** For how long loads have ever waited for a disk, summed over the disks. */
+    default long busyNanos() {
+        return 0;
+    }
+
     void drop(Range range);
 
     /** Gives up the drops that have yet to be made or repeated. */

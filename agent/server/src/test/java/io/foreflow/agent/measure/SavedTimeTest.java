@@ -15,6 +15,7 @@ class SavedTimeTest {
     private long nowNanos;
     private long readBytes;
     private long busyMillis;
+    private long waitedNanos;
 
     @BeforeEach
     void begin() {
@@ -44,6 +45,15 @@ class SavedTimeTest {
         passTenSeconds(151 * MB, 1, 0);
 
         assertThat(saved.seconds()).isBetween(0.09, 0.11);
+    }
+
+    @Test
+    void aDiskThatKeepsLoadsWaitingIsBusyWhateverLinuxCounts() {
+        saved.readInOneRun(151 * MB, 151 * MB);
+        waitedNanos = 10_000_000_000L;
+        passTenSeconds(151 * MB, 1, 0);
+
+        assertThat(saved.seconds()).isBetween(0.99, 1.0);
     }
 
     @Test
@@ -79,7 +89,7 @@ class SavedTimeTest {
         readBytes += bytes;
         busyMillis += 1000 * busySeconds;
         var disk = new DeviceCounts(readBytes / MB, readBytes, 0, busyMillis, 0, busyMillis);
-        saved.endPeriod(new Devices.Reading(Map.of(Path.of("sda"), disk), List.of(), MB), nowNanos);
+        saved.endPeriod(new Devices.Reading(Map.of(Path.of("sda"), disk), List.of(), MB), waitedNanos, nowNanos);
         saved.takeBack(wastedBytes);
     }
 }

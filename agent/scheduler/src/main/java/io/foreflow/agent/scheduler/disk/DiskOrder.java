@@ -31,6 +31,8 @@ public final class DiskOrder {
             Long.signum(one.dueNanos != other.dueNanos ? one.dueNanos - other.dueNanos : one.serial - other.serial));
 
     private long queuedBytes;
+    private long busyNanos;
+    private long busySinceNanos;
     private long serials;
     private boolean isShared;
     private long sharedNanos;
@@ -51,6 +53,11 @@ public final class DiskOrder {
         return (long) (kernel.bytesPerSecond() * (double) nanos / 1e9);
     }
 
+    /** For how long it has ever waited for the disk. */
+    public long busyNanos() {
+        return busyNanos;
+    }
+
     public void add(Transfer transfer, long delayNanos, long nowNanos) {
         transfer.dueNanos = nowNanos + delayNanos;
         transfer.serial = ++serials;
@@ -64,6 +71,8 @@ public final class DiskOrder {
 
     public void sliceEnded(long bytes, Load.Outcome outcome, long nowNanos) {
         queuedBytes -= Math.max(SEEK_BYTES, bytes);
+        busyNanos += outcome == Load.Outcome.FROM_DISK ? nowNanos - busySinceNanos : 0;
+        busySinceNanos = nowNanos;
         kernel.ended(bytes, outcome, nowNanos);
         beginSlices(nowNanos);
     }
@@ -81,6 +90,7 @@ public final class DiskOrder {
                 && (!isShared || queuedBytes + sliceBytes / 2 <= waiting.first().slicesAtOnce() * sliceBytes)) {
             Transfer transfer = waiting.first();
             kernel.begun(nowNanos);
+            busySinceNanos = queuedBytes == 0 ? nowNanos : busySinceNanos;
             queuedBytes += Math.max(SEEK_BYTES, transfer.beginSlice(isShared ? sliceBytes : Long.MAX_VALUE));
             if (!transfer.hasMore()) {
                 remove(transfer);

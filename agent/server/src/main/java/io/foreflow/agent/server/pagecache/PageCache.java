@@ -95,6 +95,13 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public long busyNanos() {
+        return drives.values().stream()
+                .mapToLong(drive -> drive.order.busyNanos())
+                .sum();
+    }
+
+    @Override
     public void drop(Range range) {
         diskOf(range).drop(range.file(), range.offset(), range.end());
     }
