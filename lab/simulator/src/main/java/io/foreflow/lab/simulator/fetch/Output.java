@@ -6,6 +6,7 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.simulator.kernel.CachedFile;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +31,8 @@ public final class Output implements MapOutput {
     /** By map. */
     public static Output[] allOf(Job job, Shuffle shuffle, Fetcher fetcher, int hosts) {
         boolean[] calledHosts = new boolean[hosts];
+        // A query runs in an application that has fetched before, so agents look after its files from the first.
+        Arrays.fill(calledHosts, job.spec().executors().isPresent());
         return IntStream.range(0, job.maps())
                 .mapToObj(map -> new Output(job, shuffle, map, fetcher, calledHosts))
                 .toArray(Output[]::new);
