@@ -22,6 +22,9 @@ public final class BlockPages implements BlockDisk {
     /** Checksums are read in steps of this, which cover 32 MB and take a third of a seek's time. */
     private static final int CHECKSUM_WINDOW_BYTES = 256 << 10;
 
+    /** Reading this much again costs no more than one seek. */
+    private static final int SEEK_BYTES = 1 << 20;
+
     /** The kernel spares pages that a socket still holds. */
     private static final long DROP_DELAY_MILLIS = 100;
 
@@ -99,8 +102,28 @@ public final class BlockPages implements BlockDisk {
                 return (from > 0 ? Kernel.startReading(checksums, 0, 1, pieceBytes) : 0)
                         + Kernel.startReading(checksums, from, to, pieceBytes);
             });
-            return Kernel.startReading(data, start, end, pieceBytes);
+            return startReadingWhole(data, start, end, pieceBytes);
         });
+    }
+
+    /**
+     * Each two packets of a DataNode share a page, so the kernel keeps every sixteenth page of an earlier read for longer
+     * than the rest. Each would cut this read, and cost an operation of the disk, so they are dropped first. A footer has
+     * none, and many readers.
+     */
+    private static long startReadingWhole(RegularFile data, long start, long end, long pieceBytes) {
+        if (end - start <= SEEK_BYTES && end < data.sizeBytes()) {
+            Kernel.dontNeed(data, start, end);
+            return Kernel.startReading(data, start, end, pieceBytes);
+        }
+        long rest = (start & -Kernel.PAGE_BYTES) + pieceBytes;
+        long missingBytes = Kernel.startReading(data, start, Math.min(rest, end), pieceBytes);
+        // Of a longer range much may be cached, so its first piece decides.
+        long foundBytes = pieceBytes - missingBytes;
+        if (foundBytes > Kernel.PAGE_BYTES && foundBytes <= pieceBytes / 8) {
+            Kernel.dontNeed(data, rest, end);
+        }
+        return missingBytes + Kernel.startReading(data, rest, end, pieceBytes);
     }
 
     private void awaitByte(BlockFiles files, long offset) {

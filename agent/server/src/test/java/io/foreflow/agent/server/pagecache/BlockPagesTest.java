@@ -13,11 +13,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Against this machine's own kernel. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BlockPagesTest {
     private static final int MIB = 1 << 20;
+    private static final int PACKET_BYTES = 64 << 10;
     private static final Duration PATIENCE = Duration.ofSeconds(100);
 
     private final AtomicInteger begun = new AtomicInteger();
@@ -52,6 +55,20 @@ class BlockPagesTest {
             pages.drop(files, 4 * MIB, 8 * MIB);
             return DiskFiles.cachedBytes(data, 0, 16 * MIB) == 0;
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {MIB / 2, 12 * MIB})
+    void thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads(int sizeBytes) throws IOException {
+        DiskFiles.evict(data);
+        for (long at = 0; at < sizeBytes; at += PACKET_BYTES) {
+            DiskFiles.read(data, at, at + 1);
+        }
+
+        long deviceBytes = pages.load(files, 0, sizeBytes, false, () -> {}).join();
+
+        long leftInFirstPiece = sizeBytes <= MIB ? 0 : Device.under(data).pieceBytes() / 8;
+        assertThat(deviceBytes).isGreaterThanOrEqualTo(sizeBytes - leftInFirstPiece);
     }
 
     @Test
