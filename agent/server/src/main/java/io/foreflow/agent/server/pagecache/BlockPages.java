@@ -30,10 +30,6 @@ public final class BlockPages implements BlockDisk {
 
     private static final Logger LOG = LoggerFactory.getLogger(BlockPages.class);
 
-    private interface Work {
-        long on(RegularFile file) throws IOException;
-    }
-
     private final long number;
     private final Drive drive;
     private final Executor starter;
@@ -76,11 +72,7 @@ public final class BlockPages implements BlockDisk {
 
     @Override
     public void flush(BlockFiles files) {
-        drive.write(step -> with(files.data(), files.uid(), file -> {
-                    step.accept(file);
-                    return 0;
-                }))
-                .thenRun(() -> drop(files, 0, Long.MAX_VALUE));
+        drive.write(step -> with(files.data(), files.uid(), step)).thenRun(() -> drop(files, 0, Long.MAX_VALUE));
     }
 
     @Override
@@ -134,7 +126,7 @@ public final class BlockPages implements BlockDisk {
     }
 
     /** Returns what the work does, or -1 if it could not be done. */
-    private long with(String path, int uid, Work work) {
+    private long with(String path, int uid, Drive.Work work) {
         try (RegularFile file = RegularFile.open(Path.of(path))) {
             if (!Files.readAttributes(Path.of("/proc/self/fd/" + file.descriptor()), "unix:uid,dev")
                     .equals(Map.of("uid", uid, "dev", number))) {

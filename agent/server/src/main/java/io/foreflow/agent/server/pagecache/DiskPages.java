@@ -113,14 +113,7 @@ final class DiskPages {
     /** A drop would write only its own stretch, so those of the file wait. */
     void write(Path path, Drive drive) {
         writing.add(path);
-        drive.write(step -> {
-                    try (RegularFile file = RegularFile.open(path)) {
-                        step.accept(file);
-                    } catch (IOException e) {
-                        LOG.debug("Could not write: {}", e.toString());
-                    }
-                })
-                .thenRun(() -> writing.remove(path));
+        drive.write(step -> with(path, step)).thenRun(() -> writing.remove(path));
     }
 
     void drop(Path path, long start, long end) {
@@ -140,36 +133,35 @@ final class DiskPages {
 
     /** Returns how many bytes the device was asked for, or -1 if the file does not have the range. */
     private long startReading(Path path, long start, long end, boolean isLoad) {
-        try (RegularFile file = RegularFile.open(path)) {
+        return with(path, file -> {
+            long pieceBytes = device().pieceBytes();
             if (end > file.sizeBytes()) {
                 return -1;
             }
-            findDevice(path);
-            long pieceBytes = device().pieceBytes();
             return isLoad
                     ? holes.startReading(file, start, end, pieceBytes)
                     : Kernel.startReading(file, start, end, pieceBytes);
-        } catch (IOException e) {
-            LOG.debug("Could not read ahead: {}", e.toString());
-            return -1;
-        }
+        });
     }
 
     private long awaitPages(Path path, long start, long end, long deviceBytes) {
-        try (RegularFile file = RegularFile.open(path)) {
-            findDevice(path);
+        return with(path, file -> {
             // Activating would read what has been evicted meanwhile, 64 kB at a time.
             Kernel.startReading(file, start, end, device().pieceBytes());
             return Kernel.activate(file, start, end) ? deviceBytes : -1;
-        } catch (IOException e) {
-            LOG.debug("Could not read ahead: {}", e.toString());
-            return -1;
-        }
+        });
     }
 
-    private void findDevice(Path path) {
-        if (device == null) {
-            device = Device.under(path);
+    /** Returns what the work does, or -1 if the file cannot be opened. */
+    private long with(Path path, Drive.Work work) {
+        try (RegularFile file = RegularFile.open(path)) {
+            if (device == null) {
+                device = Device.under(path);
+            }
+            return work.on(file);
+        } catch (IOException e) {
+            LOG.debug("Left a file alone: {}", e.toString());
+            return -1;
         }
     }
 

@@ -3,6 +3,7 @@ package io.foreflow.agent.server.pagecache;
 import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -13,6 +14,10 @@ import java.util.function.Consumer;
 final class Drive {
     /** Further work is left to the kernel. */
     static final int WAITING_MAX = 256;
+
+    interface Work {
+        long on(RegularFile file) throws IOException;
+    }
 
     final Device device;
     final DiskOrder order;
@@ -29,7 +34,7 @@ final class Drive {
      *
      * @param withFile opens the file for a step
      */
-    CompletableFuture<Void> write(Consumer<Consumer<RegularFile>> withFile) {
+    CompletableFuture<Void> write(Consumer<Work> withFile) {
         // Starting waits while the device's queue is full, so files follow each other.
         return starter.getQueue().size() + waiter.getQueue().size() < WAITING_MAX
                 ? CompletableFuture.runAsync(

@@ -77,15 +77,13 @@ final class Kernel {
     }
 
     /** Starts to write the dirty pages before {@code end}, as the kernel would in time. It waits while the disk's queue is full. */
-    static void startWriting(RegularFile file, long end) {
-        if (end > 0) {
-            sync_file_range(file.descriptor(), 0, end, SYNC_FILE_RANGE_WRITE);
-        }
+    static int startWriting(RegularFile file, long end) {
+        return end > 0 ? sync_file_range(file.descriptor(), 0, end, SYNC_FILE_RANGE_WRITE) : 0;
     }
 
     /** Writes all of a file's dirty pages, and waits until the device has taken them. */
-    static void write(RegularFile file) {
-        sync_file_range(file.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    static int write(RegularFile file) {
+        return sync_file_range(file.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
     }
 
     /**
