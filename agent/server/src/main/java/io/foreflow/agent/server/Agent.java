@@ -56,6 +56,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -150,8 +151,11 @@ final class Agent {
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
         Tables tables =
                 Tables.ofThisHost(session, timers, cache, config.scheduler().readAhead(), statusServer.metrics());
-        this.hooks = new Hooks(
-                session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3, ProcessState::coreWaitNanos);
+        // An operator's limit on streams stands, however slow the agent is.
+        LongSupplier coreWaitNanos =
+                config.scheduler().streamsPerDisk().isPresent() ? () -> 0 : ProcessState::coreWaitNanos;
+        this.hooks =
+                new Hooks(session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3, coreWaitNanos);
         this.serviceLog = config.serviceLog().map(file -> new ServiceLog(file, hooks));
         this.fileAccess = new FileAccess(AgentUser.ofThisProcess(), hooks::servers);
         paths.follow(topology);
