@@ -34,7 +34,7 @@ Its changes were not raced one by one. At rest, the door's thread fell from 7.5 
 On a night of two workers on the busy machine, the agent took 14.1 and 19.8 s and 110 to 116 MB before, and 16.0 and 16.6 s and 82 MB with the disks' [one order](one-order.md) as well. Collecting and the door
 fell by 1.5 s, and the rest follows what is read. Watching did not fall, probably because that night has large blocks, whose reducers must be heard of at once.
 
-**Not built:** the hooks' pipes on the event loop itself, whose two threads take 6% of the agent's time on that night. A low priority for the compiler, which could then hold up a safepoint, and so every lease.
+**Not built:** the hooks' pipes on the event loop itself, whose two threads take 6% of the agent's time on that night. [That came later](fewer-wakings.md). A low priority for the compiler, which could then hold up a safepoint, and so every lease.
 
 ## Memory
 
