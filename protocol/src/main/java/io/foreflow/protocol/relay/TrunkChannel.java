@@ -3,26 +3,18 @@ package io.foreflow.protocol.relay;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.AbstractChannel;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelMetadata;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.EventLoop;
 import java.net.SocketAddress;
 import java.util.function.Consumer;
 
 /** One stream of a trunk, as a channel of the controller's. It takes TLS and the same handlers as an agent's own socket. */
-public final class TrunkChannel extends AbstractChannel implements Trunk.Stream {
-    private static final ChannelMetadata METADATA = new ChannelMetadata(false);
+public final class TrunkChannel extends SocketlessChannel implements Trunk.Stream {
 
-    private final ChannelConfig config = new DefaultChannelConfig(this);
     private final Trunk trunk;
     private final int number;
     private Consumer<byte[]> nonces = nonce -> {};
-    private volatile boolean open = true;
 
     TrunkChannel(Channel socket, Trunk trunk, int number) {
         super(socket);
@@ -66,29 +58,8 @@ public final class TrunkChannel extends AbstractChannel implements Trunk.Stream 
     }
 
     @Override
-    protected void doClose() {
-        open = false;
+    protected void closed() {
         trunk.close(number);
-    }
-
-    @Override
-    public boolean isOpen() {
-        return open;
-    }
-
-    @Override
-    public boolean isActive() {
-        return open;
-    }
-
-    @Override
-    public ChannelConfig config() {
-        return config;
-    }
-
-    @Override
-    public ChannelMetadata metadata() {
-        return METADATA;
     }
 
     @Override
@@ -104,28 +75,5 @@ public final class TrunkChannel extends AbstractChannel implements Trunk.Stream 
     @Override
     protected SocketAddress remoteAddress0() {
         return parent().remoteAddress();
-    }
-
-    @Override
-    protected void doBeginRead() {}
-
-    @Override
-    protected void doDisconnect() {
-        doClose();
-    }
-
-    @Override
-    protected void doBind(SocketAddress address) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    protected AbstractUnsafe newUnsafe() {
-        return new AbstractUnsafe() {
-            @Override
-            public void connect(SocketAddress remote, SocketAddress local, ChannelPromise promise) {
-                promise.setFailure(new UnsupportedOperationException());
-            }
-        };
     }
 }

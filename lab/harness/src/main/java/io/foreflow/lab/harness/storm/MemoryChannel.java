@@ -1,14 +1,10 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.common.net.Network;
-import io.netty.channel.AbstractChannel;
+import io.foreflow.protocol.relay.SocketlessChannel;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelMetadata;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.EventLoop;
 import io.netty.channel.local.LocalAddress;
 import io.netty.util.ReferenceCountUtil;
@@ -22,19 +18,16 @@ import java.util.function.Consumer;
  * cluster spreads those sockets' work over all its machines, and on one it would be most of the benchmark. Netty's own
  * local channel cannot share a loop with sockets.
  */
-final class MemoryChannel extends AbstractChannel {
-    private static final ChannelMetadata METADATA = new ChannelMetadata(false);
+final class MemoryChannel extends SocketlessChannel {
 
-    private final ChannelConfig config = new DefaultChannelConfig(this);
     private final Queue<Object> unread = new ArrayDeque<>(1);
     private MemoryChannel peer = this;
     private boolean writing;
-    private volatile boolean open = true;
 
     private MemoryChannel() {
         super(null);
         // Its peer hands it bytes unasked.
-        config.setAutoRead(false);
+        config().setAutoRead(false);
     }
 
     /** Returns the dialling end. Each consumer adds its end's handlers. */
@@ -73,31 +66,10 @@ final class MemoryChannel extends AbstractChannel {
 
     /** The other end first reads what was written. */
     @Override
-    protected void doClose() {
-        open = false;
-        if (peer.open) {
+    protected void closed() {
+        if (peer.isOpen()) {
             eventLoop().execute(() -> peer.unsafe().close(peer.voidPromise()));
         }
-    }
-
-    @Override
-    public boolean isOpen() {
-        return open;
-    }
-
-    @Override
-    public boolean isActive() {
-        return open;
-    }
-
-    @Override
-    public ChannelConfig config() {
-        return config;
-    }
-
-    @Override
-    public ChannelMetadata metadata() {
-        return METADATA;
     }
 
     @Override
@@ -113,28 +85,5 @@ final class MemoryChannel extends AbstractChannel {
     @Override
     protected SocketAddress remoteAddress0() {
         return LocalAddress.ANY;
-    }
-
-    @Override
-    protected void doBeginRead() {}
-
-    @Override
-    protected void doDisconnect() {
-        doClose();
-    }
-
-    @Override
-    protected void doBind(SocketAddress address) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    protected AbstractUnsafe newUnsafe() {
-        return new AbstractUnsafe() {
-            @Override
-            public void connect(SocketAddress remote, SocketAddress local, ChannelPromise promise) {
-                promise.setFailure(new UnsupportedOperationException());
-            }
-        };
     }
 }
