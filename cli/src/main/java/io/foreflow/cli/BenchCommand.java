@@ -3,8 +3,8 @@ package io.foreflow.cli;
 import io.foreflow.lab.emulator.bench.EmulationBenchCommand;
 import io.foreflow.lab.harness.bench.DatapathCommand;
 import io.foreflow.lab.harness.storm.LayoutCommand;
-import io.foreflow.lab.harness.storm.LoadCommand;
 import io.foreflow.lab.harness.storm.StormCommand;
+import io.foreflow.lab.harness.storm.load.LoadCommand;
 import picocli.CommandLine.Command;
 
 @Command(

@@ -1,6 +1,11 @@
 package io.foreflow.lab.harness.storm;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.foreflow.lab.harness.storm.load.LagProbe;
+import io.foreflow.lab.harness.storm.outcome.Latency;
+import io.foreflow.lab.harness.storm.outcome.NightOutcome;
+import io.foreflow.lab.harness.storm.workload.Night;
+import io.foreflow.lab.harness.storm.workload.NightSpec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -16,7 +21,7 @@ import java.util.stream.IntStream;
  * @param leadInPlacedMs as {@code placed_ms}, for the reducers that it leaves out
  * @param loadLagMs how late the slowest of the load generator's threads was, sampled every 5 ms after the lead-in
  */
-record NightReport(
+public record NightReport(
         int reducersPerS,
         int reducers,
         int reducersTimed,
@@ -30,7 +35,7 @@ record NightReport(
         @JsonIgnore Latency placedMs,
         @JsonIgnore Latency acknowledgedMs) {
 
-    static NightReport of(NightSpec spec, int hosts, long leadInNanos, NightOutcome outcome) {
+    public static NightReport of(NightSpec spec, int hosts, long leadInNanos, NightOutcome outcome) {
         Night night = new Night(spec, hosts);
         int untimed = night.countBefore(leadInNanos);
         int reducers = outcome.placed().micros().length;
@@ -62,7 +67,7 @@ record NightReport(
                                         night.start(reducer).shuffle()))));
     }
 
-    List<String> violations() {
+    public List<String> violations() {
         return reducersUnplaced + reducersUnacknowledged == 0
                 ? List.of()
                 : List.of(String.format(

@@ -8,6 +8,7 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.lab.harness.storm.load.LoadConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
  *
  * @param loadThreads for each load process
  */
-record StormClusterFiles(
+public record StormClusterFiles(
         Topology topology,
         List<Replica> controllers,
         List<Address> loads,
@@ -43,7 +44,7 @@ record StormClusterFiles(
     record Replica(Address listen, Address peer, Address status) {}
 
     /** Racks of 40, or at least two smaller ones, with 3:1 oversubscribed uplinks to four spines. */
-    static Topology topologyOf(int hosts) {
+    public static Topology topologyOf(int hosts) {
         int perRack = Math.min(HOSTS_PER_RACK, hosts / 2);
         Rate nic = Rate.parse("10Gbit/s");
         Rate uplink = Rate.parse(perRack * 10_000 / 3 / SPINES + "Mbit/s");

@@ -5,6 +5,8 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.lab.harness.launch.LabFailure;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.harness.storm.workload.NightSpec;
+import io.foreflow.lab.harness.storm.workload.StormSpec;
 import io.foreflow.lab.report.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,11 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.controller.node.ControllerStatus;
-import io.foreflow.lab.harness.storm.Delays.Stage;
+import io.foreflow.lab.harness.storm.load.Tally;
+import io.foreflow.lab.harness.storm.outcome.Delays;
+import io.foreflow.lab.harness.storm.outcome.Delays.Stage;
+import io.foreflow.lab.harness.storm.outcome.Latency;
+import io.foreflow.lab.harness.storm.outcome.StormOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param cores null unless the benchmark started the processes
  * @param pacedByLoad the keys whose figures may be the load generator's doing, and not the leader's
  */
-record StormReport(
+public record StormReport(
         int hosts,
         int fetches,
         long acknowledged,
@@ -166,7 +170,7 @@ record StormReport(
                 rows);
     }
 
-    static List<String> pacedByLoad(Delays storms, Optional<NightReport> night, long lapses) {
+    public static List<String> pacedByLoad(Delays storms, Optional<NightReport> night, long lapses) {
         List<String> keys = new ArrayList<>();
         if (storms.latencyTo(Stage.ANNOUNCED).p99()
                 > LAG_SHARE * storms.latencyTo(Stage.ANSWERED).p99()) {

@@ -2,6 +2,11 @@ package io.foreflow.lab.harness.storm;
 
 import io.foreflow.controller.node.ControllerStatus;
 import io.foreflow.lab.harness.launch.LabFailure;
+import io.foreflow.lab.harness.storm.load.LoadAgent;
+import io.foreflow.lab.harness.storm.outcome.NightOutcome;
+import io.foreflow.lab.harness.storm.outcome.StormOutcome;
+import io.foreflow.lab.harness.storm.workload.NightSpec;
+import io.foreflow.lab.harness.storm.workload.StormSpec;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;

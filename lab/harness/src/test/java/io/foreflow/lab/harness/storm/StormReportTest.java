@@ -2,6 +2,8 @@ package io.foreflow.lab.harness.storm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.lab.harness.storm.outcome.Delays;
+import io.foreflow.lab.harness.storm.outcome.Latency;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

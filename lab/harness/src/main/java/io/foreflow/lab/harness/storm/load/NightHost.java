@@ -1,0 +1,240 @@
+package io.foreflow.lab.harness.storm.load;
+
+import io.foreflow.common.plan.Reports;
+import io.foreflow.common.plan.StandingPlans;
+import io.foreflow.lab.harness.storm.load.NightScore.Milestone;
+import io.foreflow.lab.harness.storm.workload.Night;
+import io.foreflow.lab.harness.storm.workload.Storm;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Destinations;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.Transfers;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Plays one host's part in a night, knowing of the controller only what an agent's scheduler does. It tells of reducers that
+ * start here, and acts on other hosts' reducers only once it has heard of them. Large blocks, which it has announced before, are then placed by
+ * the plan's paths. Small blocks keep to hashed routing, and are paced by the standing plan's row for their shuffle.
+ */
+final class NightHost {
+    /** As an agent does, it tells a new leader only of reducers that are younger than this. */
+    private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final long BLOCK_MIN_BYTES = 2_000_000;
+    private static final double BLOCK_SIGMA = 0.5;
+    private static final long SEQUENCE_MASK = 0xffff_ffffL;
+
+    /** A night's shuffles never end, so a holder writes each in map outputs of up to this many partitions. The first are smaller. */
+    private static final int OUTPUT_MAX_BLOCKS = 256;
+
+    private static final int OUTPUT_MIN_BLOCKS = 8;
+
+    private final Night night;
+    private final NightScore score;
+    private final Reports reports;
+    private final LiveTransfers transfers;
+    private final SplittableRandom random;
+    private final SoftState softState;
+
+    /** It writes an output when this part of the one before is left, so that holders do not all write at once. */
+    private final double lead;
+
+    /** By shuffle. */
+    private final int[] writtenPartitions = new int[Night.SHUFFLES];
+
+    /** The sequence numbers of the blocks whose reducers have not been heard of, by {@link #blockOf}. */
+    private final Long2LongMap unbound = new Long2LongOpenHashMap();
+
+    private final BitSet held = new BitSet();
+    /** The held shuffles that the plan of the present lease has a row for. */
+    private final BitSet planned = new BitSet();
+
+    private final BitSet heard = new BitSet();
+    private final IntArrayList awaitingPlan = new IntArrayList();
+    private final Deque<Integer> startedHere = new ArrayDeque<>();
+    /** Each live transfer of the night: the millisecond when it is due to end, and below that its sequence number. */
+    private final LongPriorityQueue endings = new LongHeapPriorityQueue();
+
+    NightHost(int host, NightScore score, Reports reports, LiveTransfers transfers) {
+        this.night = score.night;
+        this.score = score;
+        this.reports = reports;
+        this.transfers = transfers;
+        this.random = night.randomFor(host);
+        IntStream.range(0, Night.SHUFFLES)
+                .filter(shuffle -> night.holds(host, shuffle))
+                .forEach(held::set);
+        held.stream().forEach(score::addHolder);
+        this.softState = new SoftState(night, held.stream().toArray(), reports, random.split());
+        this.lead = random.nextDouble();
+    }
+
+    /** Tells all its soft state, at the start and under each new lease. */
+    void resumed(long nowNanos) {
+        Observation.Builder observation = softState.allDemand();
+        forgetOldReducers(nowNanos);
+        startedHere.forEach(reducer -> observation.addReducers(night.message(reducer)));
+        reports.observed(observation.build());
+    }
+
+    void lapsed() {
+        planned.clear();
+    }
+
+    void startReducer(int reducer) {
+        startedHere.addLast(reducer);
+        reports.observed(
+                Observation.newBuilder().addReducers(night.message(reducer)).build());
+    }
+
+    void advised(Advice advice, long nowNanos) {
+
+        IntArrayList large = new IntArrayList();
+        Destinations.Builder destinations = Destinations.newBuilder();
+        int[] reducers = night.numbersOf(advice, score.nightNanos(nowNanos));
+        for (int i = 0; i < reducers.length; i++) {
+            int reducer = reducers[i];
+            if (reducer == Night.NONE || heard.get(reducer) || !held.get(shuffleOf(reducer))) {
+                continue;
+            }
+            heard.set(reducer);
+            score.reached(Milestone.HEARD, reducer, nowNanos);
+            if (Night.hasLargeBlocks(shuffleOf(reducer))) {
+                large.add(reducer);
+                destinations
+                        .addSequence(takeBlock(night.start(reducer)))
+                        .addHost(advice.getReducers(i).getHost())
+                        .addLoggedAt(advice.getReducers(i).getLoggedAt());
+            } else if (!paceByPlan(reducer, nowNanos)) {
+                awaitingPlan.add(reducer);
+            }
+        }
+        if (!large.isEmpty()) {
+            transfers.bind(destinations.build(), large::getInt, nowNanos);
+        }
+    }
+
+    /** Call it {@link SoftState#TURNS_PER_SECOND} times a second. */
+    void takeTurn(long nowNanos) {
+        softState.takeTurn();
+        forgetOldReducers(nowNanos);
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(score.nightNanos(nowNanos));
+        Endings.Builder ended = Endings.newBuilder();
+        while (!endings.isEmpty() && endings.firstLong() >>> 32 <= nowMillis) {
+            long sequence = endings.dequeueLong() & SEQUENCE_MASK;
+            // A transfer that ended unanswered would never be answered, and its wait would be lost.
+            if (transfers.placedNanos(sequence).isPresent()
+                    && transfers.acknowledgedNanos(sequence).isPresent()) {
+                retire(sequence, ended);
+            } else {
+                endings.enqueue((nowMillis + 1000) << 32 | sequence);
+            }
+        }
+        if (ended.getSequenceCount() > 0) {
+            transfers.end(ended.build());
+        }
+    }
+
+    boolean isPlanned() {
+        return planned.equals(held);
+    }
+
+    /** Whether all that it has heard of is placed and acknowledged. */
+    boolean isAnswered() {
+        return awaitingPlan.isEmpty() && transfers.areAllAnswered();
+    }
+
+    /** Scores the transfers that are still live, and leaves nothing of the night with the controller. */
+    void close() {
+        Endings.Builder ended = Endings.newBuilder();
+        while (!endings.isEmpty()) {
+            retire(endings.dequeueLong() & SEQUENCE_MASK, ended);
+        }
+        unbound.values().longStream().sorted().forEach(ended::addSequence);
+        transfers.end(ended.build());
+        softState.withdraw();
+    }
+
+    private void forgetOldReducers(long nowNanos) {
+        startedHere.removeIf(reducer -> score.ageNanos(reducer, nowNanos) >= REPEAT_NANOS);
+    }
+
+    /** Only under a lease. */
+    void follow(StandingPlan plan, long nowNanos) {
+        held.stream()
+                .forEach(shuffle -> planned.set(
+                        shuffle,
+                        StandingPlans.rowOf(plan, night.shuffle(shuffle).key(), -1) != StandingPlans.ABSENT));
+        awaitingPlan.removeIf((int reducer) -> paceByPlan(reducer, nowNanos));
+    }
+
+    private boolean paceByPlan(int reducer, long nowNanos) {
+        boolean paced = planned.get(shuffleOf(reducer));
+        if (paced) {
+            score.reached(Milestone.PLACED, reducer, nowNanos);
+        }
+        return paced;
+    }
+
+    private long takeBlock(Night.Start start) {
+        while (start.partition() >= writtenPartitions[start.shuffle()] - lead * blocksOfNextOutput(start.partition())) {
+            writeOutput(start.shuffle());
+        }
+        long sequence = unbound.remove(blockOf(start.shuffle(), start.partition()));
+        long endMillis = TimeUnit.NANOSECONDS.toMillis(start.dueNanos() + random.nextLong(start.runNanos()));
+        endings.enqueue(endMillis << 32 | sequence);
+        return sequence;
+    }
+
+    private void writeOutput(int shuffle) {
+        int first = writtenPartitions[shuffle];
+        int count = blocksOfNextOutput(first);
+        int disk = random.nextInt(Storm.DISKS);
+        Transfers.Builder blocks =
+                Transfers.newBuilder().addShuffles(night.shuffle(shuffle).key());
+        for (int row = 0; row < count; row++) {
+            double bytes = night.blockBytes(shuffle, first + row) * Math.exp(BLOCK_SIGMA * random.nextGaussian());
+            blocks.addShuffle(0)
+                    .addPartition(first + row)
+                    .addDestination(Reports.UNBOUND)
+                    .addDisk(disk)
+                    .addSizeBytes(BLOCK_MIN_BYTES + (long) bytes);
+        }
+        long sequence = transfers.announce(blocks.build());
+        for (int row = 0; row < count; row++) {
+            unbound.put(blockOf(shuffle, first + row), sequence + row);
+        }
+        writtenPartitions[shuffle] += count;
+    }
+
+    private static int blocksOfNextOutput(int partitions) {
+        return Math.max(OUTPUT_MIN_BLOCKS, Math.min(OUTPUT_MAX_BLOCKS, partitions));
+    }
+
+    private static long blockOf(int shuffle, int partition) {
+        return (long) shuffle << 32 | partition;
+    }
+
+    private void retire(long sequence, Endings.Builder ended) {
+        int reducer = transfers.tag(sequence);
+        transfers.placedNanos(sequence).ifPresent(nanos -> score.reached(Milestone.PLACED, reducer, nanos));
+        transfers.acknowledgedNanos(sequence).ifPresent(nanos -> score.reached(Milestone.ACKNOWLEDGED, reducer, nanos));
+        ended.addSequence(sequence);
+    }
+
+    private int shuffleOf(int reducer) {
+        return night.start(reducer).shuffle();
+    }
+}

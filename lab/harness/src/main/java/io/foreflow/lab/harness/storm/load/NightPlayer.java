@@ -1,0 +1,110 @@
+package io.foreflow.lab.harness.storm.load;
+
+import io.foreflow.common.plan.Reports;
+import io.foreflow.lab.harness.storm.load.NightScore.Milestone;
+import io.foreflow.lab.harness.storm.outcome.NightOutcome;
+import io.foreflow.lab.harness.storm.outcome.Waits;
+import io.foreflow.lab.harness.storm.workload.Night;
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays a night for the hosts of one event loop, which owns it. Reducers start when they are due, whatever has become of
+ * earlier ones.
+ */
+final class NightPlayer {
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1) / SoftState.TURNS_PER_SECOND;
+
+    private final EventLoop loop;
+    private final NightScore score;
+
+    private final Int2ObjectMap<NightHost> byHost = new Int2ObjectOpenHashMap<>();
+    private final List<NightHost> hosts = new ArrayList<>();
+    private @Nullable LagProbe probe;
+    private long endNanos = Long.MAX_VALUE;
+    private int nextReducer;
+    private int firstUnheard;
+    private long turns;
+    private boolean closed;
+
+    NightPlayer(EventLoop loop, Night night) {
+        this.loop = loop;
+        this.score = new NightScore(night);
+    }
+
+    NightHost addHost(int host, Reports reports, LiveTransfers transfers) {
+        NightHost added = new NightHost(host, score, reports, transfers);
+        byHost.put(host, added);
+        hosts.add(added);
+        return added;
+    }
+
+    boolean isPlanned() {
+        return hosts.stream().allMatch(NightHost::isPlanned);
+    }
+
+    void begin(long originNanos) {
+        score.startClock(originNanos);
+        probe = new LagProbe(loop, originNanos);
+        play();
+    }
+
+    private void play() {
+        if (closed) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        long nightNanos = score.nightNanos(nowNanos);
+        for (; dueNanos(nextReducer) <= nightNanos; nextReducer++) {
+            NightHost host = byHost.get(score.night.start(nextReducer).host());
+            if (host != null) {
+                host.startReducer(nextReducer);
+            }
+        }
+        for (; turns * ROUND_NANOS / hosts.size() <= nightNanos; turns++) {
+            hosts.get((int) (turns % hosts.size())).takeTurn(nowNanos);
+        }
+        long wakeNanos = nightNanos + LagProbe.TICK_NANOS;
+        for (int reducer = nextReducer; dueNanos(reducer) < wakeNanos; reducer++) {
+            wakeNanos = byHost.containsKey(score.night.start(reducer).host()) ? dueNanos(reducer) : wakeNanos;
+        }
+        loop.schedule(this::play, wakeNanos - score.nightNanos(System.nanoTime()), TimeUnit.NANOSECONDS);
+    }
+
+    /** No reducer starts from this time of the night on. */
+    void endAt(long nightNanos) {
+        endNanos = nightNanos;
+    }
+
+    /** Whether the night has ended, and every reducer is placed and acknowledged at these hosts. */
+    boolean isSettled() {
+        while (dueNanos(firstUnheard) < endNanos && score.isHeardByAll(firstUnheard)) {
+            firstUnheard++;
+        }
+        return dueNanos(firstUnheard) >= endNanos && hosts.stream().allMatch(NightHost::isAnswered);
+    }
+
+    /** Call it once every host is closed, with the time before the first was. */
+    CompletableFuture<NightOutcome> finish(long nowNanos) {
+        closed = true;
+        int reducers = score.night.countBefore(endNanos);
+        Waits heard = score.finish(Milestone.HEARD, reducers, nowNanos);
+        Waits placed = score.finish(Milestone.PLACED, reducers, nowNanos);
+        Waits acknowledged = score.finish(Milestone.ACKNOWLEDGED, reducers, nowNanos);
+        return Objects.requireNonNull(probe, "the night has not begun")
+                .finish(endNanos)
+                .thenApply(lag -> new NightOutcome(heard, placed, acknowledged, lag));
+    }
+
+    private long dueNanos(int reducer) {
+        long dueNanos = score.night.start(reducer).dueNanos();
+        return dueNanos < endNanos ? dueNanos : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,19 @@
+package io.foreflow.lab.harness.storm.outcome;
+
+/**
+ * What some hosts saw of a night. The first three are by reducer, from when it was due to start.
+ *
+ * @param heard until its holders had news of it
+ * @param placed until they had a valid path and pacing for its blocks
+ * @param acknowledged until its large blocks were durable
+ * @param lag by {@code LagProbe} tick, how late the load generator's slowest thread was
+ */
+public record NightOutcome(Waits heard, Waits placed, Waits acknowledged, Waits lag) {
+    public NightOutcome plus(NightOutcome other) {
+        return new NightOutcome(
+                heard.plus(other.heard),
+                placed.plus(other.placed),
+                acknowledged.plus(other.acknowledged),
+                lag.plus(other.lag));
+    }
+}
