@@ -10,6 +10,9 @@ import java.util.function.LongSupplier;
  * has nothing new to hear gets no frame.
  */
 public final class Beats {
+    /** On average. Otherwise thousands of agents that join one after another would cost a whole snapshot in every beat. */
+    private static final int SNAPSHOT_BYTES_PER_BEAT = 64 << 10;
+
     /** An excerpt as all its receivers get it. */
     @SuppressWarnings("ArrayRecordComponent")
     record Shared(long sequence, ByteString encrypted, byte[] digest, boolean shortened) {}
@@ -20,6 +23,7 @@ public final class Beats {
     private final ExcerptCipher cipher;
     private long position;
     private long shortenedNanos;
+    private int beatsWithoutSnapshot;
 
     /** {@code sequences} gives the sequence of a new epoch at each call. */
     public Beats(Feed feed, long term, LongSupplier sequences) {
@@ -37,11 +41,16 @@ public final class Beats {
         long end = feed.endOfBeat(position);
         send(subscribers, Subscriber.Need.LATEST, position, end);
         send(subscribers, Subscriber.Need.NOTHING, 0, 0);
-        send(subscribers, Subscriber.Need.SNAPSHOT, 0, end);
+        if (beatsWithoutSnapshot > 0) {
+            beatsWithoutSnapshot--;
+        } else {
+            beatsWithoutSnapshot = send(subscribers, Subscriber.Need.SNAPSHOT, 0, end) / SNAPSHOT_BYTES_PER_BEAT;
+        }
         position = end;
     }
 
-    private void send(List<Subscriber> subscribers, Subscriber.Need need, long start, long end) {
+    /** Returns the size of the excerpt, or 0 if nobody needed it. */
+    private int send(List<Subscriber> subscribers, Subscriber.Need need, long start, long end) {
         Shared shared = null;
         for (Subscriber subscriber : subscribers) {
             if (subscriber.need() == need && (start < end || subscriber.isOwedAStamp())) {
@@ -49,6 +58,7 @@ public final class Beats {
                 subscriber.send(shared);
             }
         }
+        return shared == null ? 0 : shared.encrypted().size();
     }
 
     private Shared encode(long start, long end) {

@@ -36,8 +36,9 @@ final class HeapGrowth {
         long forLiveBytes = TIMES_LIVE * ControllerStatus.measureHeap();
         long neededBytes = Math.max(firstBytes + hosts.get() * BYTES_PER_HOST, forLiveBytes);
         long wantedBytes = Math.min(neededBytes, Math.min(GROWN_MAX_BYTES, runtime.maxMemory() * 3 / 4));
-        // Collections aim well below that, since they overshoot, unless so much is live that they would never rest.
-        long aimBytes = Math.min(wantedBytes, Math.max(wantedBytes, forLiveBytes) * 2 / 3);
+        // Collections aim well below that, since they overshoot, unless the need is so large that they would never
+        // rest.
+        long aimBytes = Math.min(wantedBytes, neededBytes * 2 / 3);
         if (aimBytes > Long.parseLong(options.getVMOption(AIM).getValue())) {
             options.setVMOption(AIM, Long.toString(aimBytes));
         }

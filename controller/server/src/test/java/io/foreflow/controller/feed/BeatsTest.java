@@ -8,7 +8,9 @@ import io.foreflow.wire.Advice;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.StandingPlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,26 @@ class BeatsTest {
         assertThat(snapshot).hasSize(2).startsWith(plan(2));
         assertThat(snapshot.get(1).getReducersList()).endsWith(news(199_999, 1).getReducers(0));
         assertThat(sent.get(0).size()).isBetween(1_000_000, 1_100_000);
+    }
+
+    @Test
+    void agentsThatKeepJoiningShareLargeSnapshots() {
+        feed.append(news(0, 30_000), 0);
+        beat();
+
+        Set<ByteString> snapshots = new HashSet<>();
+        int served = 0;
+        for (int beat = 0; beat < 40; beat++) {
+            if (beat < 32) {
+                join();
+            }
+            beat();
+            snapshots.addAll(sent);
+            served += sent.size();
+        }
+
+        assertThat(served).isEqualTo(32);
+        assertThat(snapshots.size()).isLessThan(8);
     }
 
     @Test
