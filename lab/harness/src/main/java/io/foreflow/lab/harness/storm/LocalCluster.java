@@ -51,7 +51,7 @@ final class LocalCluster {
                         .limit(CONTROLLERS)
                         .toList(),
                 Stream.generate(sandbox::address).limit(loads).toList(),
-                Math.max(1, Math.min(32, cores) * (loads > 1 ? 3 : 2) / 4 / loads),
+                Math.max(1, Math.min(32, cores) * 3 / 4 / loads),
                 relays,
                 tls);
         directory = sandbox.directory("cluster");
