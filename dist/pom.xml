@@ -31,6 +31,11 @@
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.7.1</version>
         <configuration>
+          <!-- Root's tar keeps owners, so whoever has the builder's number on a host could change the hook. -->
+          <overrideUid>0</overrideUid>
+          <overrideUserName>root</overrideUserName>
+          <overrideGid>0</overrideGid>
+          <overrideGroupName>root</overrideGroupName>
           <descriptors>
             <descriptor>archive.xml</descriptor>
           </descriptors>
