@@ -20,12 +20,13 @@ import javax.crypto.spec.SecretKeySpec;
 public class ExcerptCipher {
     private final SecretKeySpec key;
     private final Cipher cipher;
-    private final MessageDigest sha = Seal.newSha();
+    private final MessageDigest sha;
 
     public ExcerptCipher(ByteString key) {
         this.key = new SecretKeySpec(key.toByteArray(), "AES");
         try {
             cipher = Cipher.getInstance("AES/CTR/NoPadding");
+            sha = MessageDigest.getInstance("SHA-256");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

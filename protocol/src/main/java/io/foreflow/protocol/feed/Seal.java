@@ -7,16 +7,17 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Optional;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Vouches for what one session sends beside TLS, so that a relay can neither make up a frame or a nonce, nor put a frame together
  * from two. A sealed stamp or nonce is its three numbers, big-endian, and then the first half of an HMAC-SHA-256. A stamp's covers
- * its excerpt's digest and the numbers, and a nonce's the numbers alone, so neither passes for the other. One thread owns it.
+ * its excerpt's digest and the numbers, and a nonce's the numbers alone, so neither passes for the other.
  */
 public final class Seal {
     public static final int SEALED_BYTES = 32;
@@ -24,24 +25,17 @@ public final class Seal {
     private static final int NUMBERS_BYTES = 16;
     private static final int KEY_BYTES = 16;
     private static final byte[] NO_EXCERPT = {};
-    private static final int BLOCK_BYTES = 64;
+    private static final String ALGORITHM = "HmacSHA256";
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final SecureRandom KEYS = new SecureRandom();
 
-    private static final ThreadLocal<MessageDigest> SHA = ThreadLocal.withInitial(Seal::newSha);
+    /** A leader seals for thousands of sessions in turn, and setting a key costs less than the cache misses of a MAC for each. */
+    private static final ThreadLocal<Mac> MACS = new ThreadLocal<>();
 
-    /** HMAC's inner and outer block of the key. A leader seals a million times a second, and Java's own Mac takes half as long again and makes four times the garbage. */
-    private final byte[] pads = new byte[2 * BLOCK_BYTES];
-
-    private final byte[] hash = new byte[SEALED_BYTES];
+    private final SecretKeySpec key;
 
     public Seal(ByteString key) {
-        key.copyTo(pads, 0);
-        key.copyTo(pads, BLOCK_BYTES);
-        for (int i = 0; i < BLOCK_BYTES; i++) {
-            pads[i] ^= 0x36;
-            pads[BLOCK_BYTES + i] ^= 0x5c;
-        }
+        this.key = new SecretKeySpec(key.toByteArray(), ALGORITHM);
     }
 
     /** For a seal, or for an {@link ExcerptCipher}. */
@@ -88,25 +82,22 @@ public final class Seal {
         byte[] sealed = new byte[SEALED_BYTES];
         LONGS.set(sealed, 0, first);
         LONGS.set(sealed, Long.BYTES, (long) second << Integer.SIZE | Integer.toUnsignedLong(third));
-        MessageDigest sha = SHA.get();
-        try {
-            sha.update(pads, 0, BLOCK_BYTES);
-            sha.update(excerptDigest);
-            sha.update(sealed, 0, NUMBERS_BYTES);
-            sha.digest(hash, 0, hash.length);
-            sha.update(pads, BLOCK_BYTES, BLOCK_BYTES);
-            sha.update(hash);
-            sha.digest(hash, 0, hash.length);
-        } catch (DigestException e) {
-            throw new IllegalStateException(e);
-        }
-        System.arraycopy(hash, 0, sealed, NUMBERS_BYTES, SEALED_BYTES - NUMBERS_BYTES);
+        Mac mac = keyedMac();
+        mac.update(excerptDigest);
+        mac.update(sealed, 0, NUMBERS_BYTES);
+        System.arraycopy(mac.doFinal(), 0, sealed, NUMBERS_BYTES, SEALED_BYTES - NUMBERS_BYTES);
         return sealed;
     }
 
-    static MessageDigest newSha() {
+    private Mac keyedMac() {
         try {
-            return MessageDigest.getInstance("SHA-256");
+            Mac mac = MACS.get();
+            if (mac == null) {
+                mac = Mac.getInstance(ALGORITHM);
+                MACS.set(mac);
+            }
+            mac.init(key);
+            return mac;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.foreflow.wire.ToController;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 class SealTest {
@@ -21,20 +17,6 @@ class SealTest {
 
     private final Seal seal = new Seal(Seal.newKey());
     private final ByteString sealedNonce = seal.sealNonce(NONCE);
-
-    @Test
-    void aStampEndsInHalfOfTheStandardHmac() throws GeneralSecurityException {
-        ByteString key = Seal.newKey();
-        byte[] digest = new ExcerptCipher(key).digest(ByteString.EMPTY);
-        byte[] stamp = new Seal(key).seal(new Stamp(1, -2, -3), digest);
-
-        Mac standard = Mac.getInstance("HmacSHA256");
-        standard.init(new SecretKeySpec(key.toByteArray(), "HmacSHA256"));
-        standard.update(digest);
-        ByteBuffer expected = ByteBuffer.allocate(32).putLong(1).putInt(-2).putInt(-3);
-        standard.update(expected.array(), 0, 16);
-        assertThat(stamp).isEqualTo(expected.put(standard.doFinal(), 0, 16).array());
-    }
 
     @Test
     void aNonceComesOutAsItWentInButOnlyUnderItsOwnKey() {
