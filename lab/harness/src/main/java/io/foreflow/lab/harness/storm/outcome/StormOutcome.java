@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.storm.outcome;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public record StormOutcome(
         return one == null || (other != null && other - one > 0) ? other : one;
     }
 
+    @JsonIgnore
     public boolean isSettled() {
         return liveAssigned == live && unrecovered == 0;
     }
