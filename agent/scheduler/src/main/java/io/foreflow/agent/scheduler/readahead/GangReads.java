@@ -30,6 +30,9 @@ public final class GangReads implements ReadPolicy {
     /** Members that have not been seen may always have this part of the memory, since leaving them out costs seeks. */
     private static final double EARLY_SHARE = 0.4;
 
+    /** A disk that is ahead of the host's others leaves them up to this part of the memory for their earlier runs. */
+    private static final double EARLIER_SHARE = 0.3;
+
     /** This part of the memory is left for blocks that have been asked for, which free it again at once. */
     private static final double ASKED_SHARE = 0.05;
 
@@ -354,6 +357,10 @@ public final class GangReads implements ReadPolicy {
             range = runs.extend(run.output(), range.firstPartition(), range.endPartition(), wholeBytes, isMember);
         }
         long neededBytes = range.sizeBytes() + askedBytes;
+        long leftBytes = cache.freeBytes() - neededBytes;
+        if (leftBytes >= 0 && leftBytes < EARLIER_SHARE * capacityBytes) {
+            neededBytes += waiting.bytesBefore(run.gang(), leftBytes + 1);
+        }
         return range.sizeBytes() <= maxBytes && evictions.makeRoom(neededBytes, EARLY_SHARE, nowNanos) ? range : null;
     }
 

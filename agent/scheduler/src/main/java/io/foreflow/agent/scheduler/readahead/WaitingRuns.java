@@ -17,6 +17,9 @@ final class WaitingRuns {
     /** Hours of seeks. Further runs are read only when a fetch asks for them. */
     private static final int RUNS_MAX = 250_000;
 
+    /** Of each disk's gangs, only so many are counted by {@link #bytesBefore}. */
+    private static final int COUNTED_GANGS_MAX = 64;
+
     record GangId(LocalShuffle shuffle, int first, int end) {}
 
     /** A gang with runs that wait, or whose runs are being looked for. */
@@ -55,6 +58,7 @@ final class WaitingRuns {
         final Gang gang;
         final long serial;
         final ReferenceLinkedOpenHashSet<LocalOutput> outputs = new ReferenceLinkedOpenHashSet<>(2);
+        long bytes;
 
         Part(Gang gang, long serial) {
             this.gang = gang;
@@ -167,10 +171,26 @@ final class WaitingRuns {
         return queues.of(disk).bytes + queues.of(disk).runs * seekBytes;
     }
 
+    /** The size of the host's runs whose turn comes before this gang's, counted only up to a limit. */
+    long bytesBefore(Gang gang, long maxBytes) {
+        long before = 0;
+        for (Queue queue : queues.all()) {
+            int counted = 0;
+            for (Part part : queue.parts) {
+                if (part.gang.turnNanos >= gang.turnNanos || before >= maxBytes || counted++ == COUNTED_GANGS_MAX) {
+                    break;
+                }
+                before += part.bytes;
+            }
+        }
+        return Math.min(before, maxBytes);
+    }
+
     private void count(Part part, LocalOutput output, int sign) {
         Gang gang = part.gang;
         long change = sign * output.file.sizeBytes(gang.id.first, Math.min(gang.id.end, output.file.partitions()));
         Queue queue = queues.of(output.disk);
+        part.bytes += change;
         queue.bytes += change;
         bytes += change;
         gang.runs += sign;

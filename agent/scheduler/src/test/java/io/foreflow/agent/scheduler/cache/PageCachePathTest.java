@@ -86,6 +86,23 @@ class PageCachePathTest {
     }
 
     @Test
+    void aDiskThatIsAheadLeavesMemoryForTheEarlierRunsOfAnother() {
+        host.memoryBytes = 200 * MB;
+        host.disks.of(0).hung = true;
+        List<MapOutput> outputs = IntStream.range(0, 8)
+                .mapToObj(map -> host.write(0, map % 2, 2000, at -> 100_000))
+                .toList();
+        for (int first = 0; first < 2000; first += 50) {
+            host.launch(outputs.get(0), first, first + 50);
+            host.nowNanos += 1000;
+        }
+
+        host.run(10);
+
+        assertThat(host.scheduler.cacheCounts().heldBytes()).isBetween(100 * MB, 150 * MB);
+    }
+
+    @Test
     void blocksThatAreAskedForStayWithinTheMemory() {
         host.memoryBytes = 32 * MB;
         List<MapOutput> outputs = IntStream.range(0, 24)
