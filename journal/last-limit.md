@@ -59,10 +59,11 @@ These faults are too rare to tune on, so we added one map of 12 to 25 GB to each
 | Both | -10.7% | -6.1% | 2 |
 | The second, with a few fetches left as streams | -5.1% | -4.2% | 3 |
 | The second, with windows that shrink to 1.5 MB and hold two runs | -5.5% | -4.6% | 4 |
-| **That, and hits that are stuck on their connections give up their memory** | **-5.9%** | **-4.8%** | **5** |
+| **That, and hits that are stuck on their connections give up their memory** | **-5.9%** | **-4.9%** | **5** |
 
 Windows used to go to every fetch that was let go, though all but one on each connection only waited. The last row but one passed seed 810000009681 by luck: an unrelated change made it fail again. That trace showed the cause. Of its 28 MB, 19 held small blocks
-whose fetches waited behind the very streams that needed the memory. So we also ran that night with 19 sizes of memory, from 2 to 48 MB. Before, 13 failed. Now two do, at 4 and 8 MB.
+whose fetches waited behind the very streams that needed the memory. So we also ran that night with 19 sizes of memory, from 2 to 48 MB. Before, 13 failed. Now two do, at 8 and 16 MB.
+A third failed until loads were paused meanwhile, since the other disk read the same blocks again at once.
 
 **What is left.** With under about 1.5 MB for each connection, the disk still collapses. The five nights that fail above have agents with 4 to 25 MB, and `OneHotDiskTest` has expected failures of that kind.
 One night with 14 MB ends 25% later than before, since its disk could have borne all eight streams.

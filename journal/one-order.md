@@ -90,7 +90,7 @@ Simulated makespans, as means of two seeds, with one part turned off.
 | Working ahead only at the busiest disks | 85.8 | 332 | 379 | 35.3 | 296 |
 | **Memory reserved for other disks' earlier runs** | 84.7 | 321 | 393 | 35.5 | 295 |
 
-`hadoop-disks` took 68.4 s in every case. The last part was removed. The four before it earn 2% at most here, but were made for Harrow and for hosts of 16 GB. Later we turned each off there, in single runs:
+`hadoop-disks` took 68.4 s in every case. The last part was removed, and that was a mistake: with 1 GB, `waves-b` then took 332 s, and 293 s once it was back. The four before it earn 2% at most here, but were made for Harrow and for hosts of 16 GB. Later we turned each off there, in single runs:
 
 | Without | `waves-a`, 16 GB | `waves-c`, 16 GB | 283 random nights, geometric mean | The worst of those | |
 |---|---|---|---|---|---|

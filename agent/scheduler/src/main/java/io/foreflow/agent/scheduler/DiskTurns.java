@@ -111,7 +111,7 @@ final class DiskTurns implements DiskGate.Valve {
 
     @Override
     public boolean load(DiskGate gate, @Nullable Read waiter, long nowNanos) {
-        if (!readAhead.enabled || cache.budget.isSpent() || gate.loadFailed) {
+        if (!readAhead.enabled || cache.budget.isSpent() || gate.loadFailed || fetches.isMemoryWanted()) {
             return false;
         }
 
@@ -167,6 +167,7 @@ final class DiskTurns implements DiskGate.Valve {
                 && !cache.budget.isSpent()
                 && gate.takesAnotherLoad()
                 && !gate.loadFailed
+                && !fetches.isMemoryWanted()
                 && !gate.isTight
                 && !gate.wasOverdueLately()) {
             // A short load takes a seek all the same.

@@ -48,6 +48,7 @@ public final class Fetches {
 
     private int open;
     private long arrivals;
+    private boolean isMemoryWanted;
     public long holdMaxNanos;
     public long deadlinesExpired;
 
@@ -183,7 +184,8 @@ public final class Fetches {
 
     /** Lets go of the fetches that have been held for too long. */
     public void tick(long nowNanos) {
-        if (longReads.takeRefusal()) {
+        isMemoryWanted = longReads.takeRefusal() && open > 0;
+        if (isMemoryWanted) {
             evictStuckHits(nowNanos);
         }
         for (Read read : held.stream()
@@ -197,6 +199,11 @@ public final class Fetches {
                 unrouted.add(read);
             }
         }
+    }
+
+    /** Whether fetches that the last limit has let go lack windows. Any load would take what has been freed for them. */
+    public boolean isMemoryWanted() {
+        return isMemoryWanted;
     }
 
     /** They wait behind long blocks, which collapse their disk for lack of that memory. */
