@@ -61,6 +61,11 @@ class RandomNightsTest {
         check(920_000_011_153L, 1, Policy.FOREFLOW);
     }
 
+    @Test
+    void soDoesOneInWhichOldFetchesWaitBehindAStreamOfGigabytesThatSharesItsDisk() {
+        check(990_000_026_041L, 1, Policy.FOREFLOW);
+    }
+
     /** A reply of 4.6 GB has one path, of 21 MB/s. In the other night, one of about 7 GB has 42 MB/s. */
     @ParameterizedTest
     @ValueSource(longs = {920_000_019_704L, 950_000_002_764L})

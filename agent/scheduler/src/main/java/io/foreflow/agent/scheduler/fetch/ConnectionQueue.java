@@ -143,6 +143,11 @@ public final class ConnectionQueue {
         return read.line != NO_LINE && lines.get(read.line).rest.contains(read);
     }
 
+    /** Whether a fetch that came before this one is held, and will be overdue by then. */
+    public boolean holdsOlderDueBy(Read read, long thenNanos) {
+        return holdsOverdue(thenNanos) && held.first().serial < read.serial;
+    }
+
     boolean holdsAny() {
         return !held.isEmpty();
     }

@@ -390,6 +390,23 @@ public final class DiskGate {
                         && (!next.large || read.remainingBytes() > SHORT_DIVISOR * next.sizeBytes));
     }
 
+    /** Older fetches may wait on their connection behind a stream of gigabytes, which a second stream would slow by half. */
+    private boolean slowsOlder(Read next, long nowNanos) {
+        return profile.width() == 1
+                && !next.turn.keepsAlive
+                && !next.isOlderThanOverdue(nowNanos)
+                && any(stream -> {
+                    if (!(stream instanceof Read read)
+                            || read.heldBack
+                            || nowNanos - read.activeNanos() >= UNUSED_NANOS) {
+                        return false;
+                    }
+                    long leftNanos = (long) profile.nanosFor(read.remainingBytes(), 0);
+                    return leftNanos > Deadlines.QUIET_NANOS
+                            && read.connection.holdsOlderDueBy(next, nowNanos + 2 * leftNanos);
+                });
+    }
+
     private int places(boolean forLargeRead) {
         return isBusy()
                 ? profile.busyLimit(forLargeRead || any(stream -> stream.large))
@@ -406,6 +423,9 @@ public final class DiskGate {
         }
         if (firstCome || !next.large || !profile.seeks()) {
             return true;
+        }
+        if (slowsOlder(next, nowNanos)) {
+            return false;
         }
         int flowing = 0;
         int asUrgent = 0;
