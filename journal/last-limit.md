@@ -77,3 +77,18 @@ connection, long blocks were begun by urgency until all the others were overdue 
 **What no order mends.** The server sends a connection's blocks one at a time, so whatever the limit has let go is ahead of that connection's later fetches, from any disk.
 For the same reason the audit does not count time behind the network, or behind another disk's block. Releasing such a fetch sooner would only move its wait into the server, which would then start it
 with no regard for the disk's limit.
+
+## Fresh seeds again
+
+We ran 3,091 new nights without faults whose bound is 45 s or more, which are the ones that can fail, while these mends were made. Two failed. Of 1416 more on the last mend's code, none did.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 990000026041 | A stream of 4.8 GB shared its disk with younger fetches, so one behind it on its connection was held for 68 s | No long block starts beside such a stream. Over 570 hard nights, makespans rose by 0.07%, and the worst by 16% |
+| 990000003068 | A hold of 60.6 s, as before the mends. Not traced | It passes with that rule, but its longest wait is still 60.3 s, so that may be chance |
+
+## A bystander behind a wide shuffle
+
+Beside 10,000 reducers of 200,000 partitions, another application's 1 kB waited up to 7.8, 8.1 and 11.7 s on real Spark, on a busy machine. Without Foreflow it waited 10.6, 23.4 and 11.1 s. So the wait is the service's own:
+300 indexes of 1.6 MB overflow its cache of them. With `spark.shuffle.service.index.cache.size=600m`, one run of each gave 3.8 s with Foreflow and 2.6 s without.
+The wide shuffle itself, which was all in memory, took 21, 30 and 38 s with Foreflow, and 17, 24 and 18 s without.

@@ -58,6 +58,7 @@ six `waves` nights end from 1% sooner to 3% later, and `sim-storm` 3% later. The
 
 **Harrow misses its aim.** One run took 3,916 / 730, which is 1.31 times its bound, where the aim is 1.15. The old mode took 3,719 / 686 at commit 6be98e72, before keep-alives, and was not run again. So we do not
 know how much of the 5% is the mode's. [A tighter bound](../experiments/tighter-bound/README.md) is only 1% higher.
+The bound leaves out no writes or scans, since that night has none, and its longest chain needs only 2,312 s. It does leave out seeks and slots, and it binds even a schedule that knows the whole night beforehand.
 
 ## Hadoop's replies
 

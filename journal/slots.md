@@ -96,7 +96,7 @@ The mean job on the warehouse nights is 17% longer than with no history, where w
 
 ## Harrow in the earlier simulator
 
-[The current figures](../docs/performance/foresight.md#2400-hosts) replace these.
+[Later figures](earlier-figures/simulated.md#2400-hosts) replace these.
 
 `scenarios/sim-harrow.yaml` is varied in the same way. These figures are of commit b07fd215, whose simulator read ahead sooner than a real agent
 can, and had no limit on holds. Three fourth nights share one history. Because each night [takes long to

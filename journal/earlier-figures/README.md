@@ -15,4 +15,5 @@ are in the manual.
 | [Job rules](job-rules.md), [traces](traces.md) | Priorities and tenants, and the Facebook trace |
 | [Faults](faults.md), [storms](storm.md) | The promises under faults, and placement with no relays |
 | [Simulator](simulator.md), [commands](commands.md) | Their speed, and the simulator's accuracy |
+| [Later simulations](simulated.md) | Harrow, foresight, larger blocks and single jobs, at the commits that it names |
 | [The proxy](proxy.md) | Crowds of readers, and restarts under the supervisor |
