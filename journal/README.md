@@ -30,6 +30,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Each byte once](each-byte-once.md) | Make loaded pages active, drop in batches, and keep small shuffles cached | Found that the agent dropped what it had read ahead of tiny blocks: from 117 s to 41 |
 | [Scheduling tables](scans.md) | Hook the DataNode, read exact ranges in long runs, and drop behind | Dropping is worth as much as long runs |
 | [One order for a disk](one-order.md) | Queue tables, shuffles and spills together, and keep the head of every output | 158 s to 132 on capped disks. A shallow queue lost |
+| [Where the night goes](where-the-night-goes.md) | Leave the disk's order as it is | Disks and cores each have about 100 s of work, and no variant gained beyond the noise |
 | [The last limit](last-limit.md) | End every hold at 100 s, though a disk may then collapse | Longer holds were faster, but broke a promise |
 
 ## Order and paths
@@ -72,6 +73,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [One session](one-session.md) | Keep one book of requests, with the hook and the proxy as its sources | A killed agent costs a real stage 2 s |
 | [Hadoop's hook](hadoop-hook.md) | Hold each map's write, and trickle its header | Encrypted MapReduce is scheduled, and no fault of an agent fails a fetch |
 | [A lighter agent](a-lighter-agent.md) | Restart from an archive of classes, and read no disk on the way | An agent is back in 1 to 2 s, where it took 3 to 5 |
+| [Fewer wakings](fewer-wakings.md) | Put the hooks' pipes on the loop, gather logs, and hold nothing without cores | A fifth less processor time |
 | [Deleting the proxy](deleting-the-proxy.md) | Remove it, with the supervisor and drains | 16,000 lines and eleven known issues fewer |
 | [No jar](no-jar.md) | Take completions from the service's log | 10.7 s on a spindle, where the hook takes 10.0 |
 | [Shared connections](shared-connections.md) | Schedule each request on an executor's connection, and pin the demo's maps | Real Spark: from 24.7 s to 11.4 s, for both changes together |
@@ -104,6 +106,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [One feed](one-feed.md) | Say each piece of news once, let relays copy it, and let leases resume | The leader's work grows with racks and reducers, not with hosts times reducers |
 | [A ledger of products](ledger-of-products.md) | Log map outputs and reducers, and not each pair | 50 million blocks in 1.3 GB |
 | [A warm failover](warm-failover.md) | Inherit the last plan, and count the handover from the last confirmation | About 0.7 s, where it took 1.2 |
+| [Cheaper leases](cheaper-leases.md) | Send requests for leases beside TLS, and keep a relay that is not at fault | A failover takes 0.4 s at 2,400 hosts, but longer than before with 50 million transfers |
 | [A late planner](late-planner.md) | Shorten leases by its lateness | 200 ms at any size |
 
 ## Operating it
@@ -132,6 +135,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [One mode](one-mode.md) | Simulate the scheduler that real hosts run, and delete the other | Showed that it took 870 s for a night of large blocks, which now takes 471 |
 | [Whole hosts](whole-hosts.md) | Simulate scans, writes and the page cache | The warehouse night within 14%, but with under half of its seeks |
 | [Auditing warm failover and joining](auditing-failover-and-joining.md) | Strike controllers, relays and joins under played shuffles, and agents under real jobs | No transfer lost and no fetch failed. It found three faults in the roster |
+| [What faults cost](what-faults-cost.md) | Lose a host, or all of Foreflow, at a real night's peak | [The manual](../docs/performance/faults.md) has the figures |
 | [Emulated fabric](emulated-fabric.md) | Let a late link catch up, and an idle one earn nothing | Links and disks keep their rates on a busy machine |
 | [Tunnel](tunnel.md) | Prove a loss with a probe on the same route | A flow that waits 45 s sends no byte twice |
 | [The lab on the hook](lab-on-the-hook.md) | Put the disk's model under the server, and read marks from its sockets | The lab's agents are a real host's. Found two faults of prediction |
