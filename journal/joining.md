@@ -69,7 +69,8 @@ All are from a machine of 32 cores that other work kept at a load of 30 to 140.
 | 4 | 17, at most 4 in a second | 0 | 0 | 3.6 s |
 
 The growing heap was the first suspect. But in the fourth run, which logged it, the collector never stalled and paused for 18 ms at most. That run differed in giving each controller a session of its own,
-and so a share of the processor apart from 70 agents. So starvation is the likely cause. **This has not been run on a quiet machine**, which would settle it.
+and so a share of the processor apart from 70 agents. So starvation is the likely cause. **Three later runs had no lapse and no second session**: one on an idle machine at 9bbfe0c1, and two with later code, at loads of about 20 and of 45 to 140.
+A new agent had its lease in a median of 1.8 to 2.0 s, and no controller took over 760 MB.
 
 Joins one after another, with three replicas and fsync, took 30 s for 2,400 hosts and 169 s for 10,000 (one run), and the one agent that watched kept its lease. Each costs a few passes over the roster.
 

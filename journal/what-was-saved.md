@@ -14,7 +14,21 @@ If that comes to *e* seconds in a period in which the disks idled for *i*, the w
 
 ## How good it is
 
-The aim was to be within 25% on the warehouse night. **That has not been tested,** since no night has run in `observe` beside a managed one, and smaller runs miss it.
+The aim was to be within 25% on the warehouse night. **That has not been shown.** These nights ran in turn on six machines, with disks capped at 150 operations a second and 1 MB of read-ahead.
+
+| Mode | Commit | Seconds | Disks' reads | Estimate |
+|---|---|---|---|---|
+| `observe` | 9bbfe0c1 | 244, 247 | 163,000, 153,000 | 0 |
+| `active` | 9bbfe0c1 | 154 | 72,000 | 38, for 91 saved |
+| `active` | 48afcb53 | 164 | 100,000 | 40, for 82 saved |
+
+My first suspect was that a load earned nothing unless half of it came from disk, and the runs of long blocks nothing at all. The second commit credits the bytes that were really read, and it changed little.
+
+The reads that were spared come to 95 and 64 s for each disk, so counting seeks is sound. The fault was in *i*. Linux counted one of those disks as busy for 5 s, in a night in which its operations needed 136 s.
+The cap probably sits above the device. The model therefore discounted for idle time that was not there. A disk now also counts as busy while the agent's loads wait for it. That adds no constant,
+and **no night has run since**. Spills, and the pages that the agent keeps from being read at all, still earn nothing.
+
+### Single jobs
 
 Two workers shuffled 960 MB in blocks of 40 kB, on spindles and a busy machine, at commit ce74233f. Each output was evicted once. These are whole jobs, in seconds, in turn.
 
