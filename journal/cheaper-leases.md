@@ -17,7 +17,7 @@ We did not find why the election came. It followed a late planner in two other r
 
 | Change | By itself |
 |---|---|
-| A lone nonce goes beside TLS, under the session's HMAC | About 1 µs of the leader's time, where a record of TLS takes 6. The leader's whole use at 2,400 hosts did not visibly fall: 2.2 to 2.6 cores against 2.4 to 2.5, on different machines |
+| A lone nonce goes beside TLS, under the session's HMAC | About 1.5 µs of the leader's time, where a record of TLS takes 6. The leader's whole use at 2,400 hosts did not visibly fall: 2.2 to 2.6 cores against 2.4 to 2.5, on different machines |
 | An agent knocks at the controller before it leaves a slow relay | A slow controller costs no handshake and no session. `RelayTest` failed before |
 | Snapshots take 64 kB a beat on average | While 10,000 agents rejoined, encoding had taken 0.74 cores and the collector 2.2. `BeatsTest` failed before. It was not profiled again |
 | Shards read the feed with no lock | They had spun for 0.03 cores |
@@ -50,3 +50,6 @@ One idle machine of 32 vCPUs was given a night of 10,000 hosts twice. Both times
 stayed under 60 ms. So that machine cannot say: **does one leader serve 10,000 hosts, and on how many cores?**
 
 A thread that played 416 agents fell behind, and one that plays 150 does not. The smallest rig is therefore three controllers, and ten machines of 8 vCPUs that play 1,000 hosts each on seven threads.
+
+[The answer](../docs/performance/storm.md#larger-nights) was no. On the night alone, shards took 2.5 cores, the collector 0.4 to 1.3 and the planner 0.4, and the rest of the machine, mostly its network's tunnel, 1.7. In the storm the planner fell behind,
+the 4 GB heap filled, and allocation stalled. Each successor then had the same load and every agent's join as well. More cores and a larger heap were not tried. Keeping only sums in the planner is still the next step.
