@@ -165,6 +165,10 @@ class DiskStories(stories.Stories):
             self.machines.leader(len(HOSTS))
         self.faults.of_all_power()
 
+    def snapshot(self):
+        super().snapshot()
+        self.faults.of_all_power()
+
     def dead_disk(self):
         """The leader's disk hangs for longer than a replica waits for it."""
         self.begin()

@@ -69,7 +69,7 @@ class Judge:
         self.figures["faults"] = len(record.faults)
         for check in (self.answers, self.blocks, self.no_failures, self.durability, self.catching_up, self.epochs,
                       self.deposed, self.rules, self.lapses, self.unanswered, self.obedience, self.resumption, self.holds,
-                      self.evidence):
+                      self.shut_outs, self.evidence):
             check()
 
     def check(self, figure, kept, breach):
@@ -159,6 +159,14 @@ class Judge:
                    if event["term"] < leader["term"] and self.same_era(at(event), at(leader))}
             self.figures["owed"] += len(due)
             self.check("ledgers", due <= known, f"term {leader['term']} lacks {len(due - known)} of {len(due)}")
+        for count in record["counted"]:
+            self.check("counts", count["found"] == count["due"], f"the ledger has {count['found']} of {count['due']}")
+
+    def shut_outs(self):
+        for ban in self.record["barred"]:
+            self.check("shut_out", next_after(self.record.by("epoch_accepted")[ban["target"]], at(ban)) == NEVER, "it was guided")
+            for knock in self.record["knocked"]:
+                self.check("shut_out", knock["from_us"] < at(ban) or not knock["admitted"], f"{knock['target']} admitted it")
 
     def catching_up(self):
         statuses = self.record["status"]

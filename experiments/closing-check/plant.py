@@ -84,6 +84,8 @@ PLANTS = [
     ("a lost transfer", "ledgers", forget("acknowledged", transfers)),
     ("a lost destination", "ledgers", forget("binding_acknowledged", routes)),
     ("an emptied replica that is ready", "returns", be_ready_early),
+    ("a ledger of the wrong size", "counts", lambda record: record["counted"][0].update(found=1)),
+    ("a guided outcast", "shut_out", lambda record: add(record, "barred", {"at_us": 0, "target": record["lease_began"][0]["who"]})),
     ("an older epoch", "epochs", lambda record: record["epoch_accepted"][-1].update(sequence=-1)),
     ("an old nonce", "epochs", lambda record: record["epoch_accepted"][-1].update(nonce_age_us=161 * MS)),
     ("two leaders", "terms", lambda record: add(record, "took_office", record["took_office"][-1] | {"who": "another"})),
