@@ -55,8 +55,17 @@ class Site(Warehouse):
     def configure(self):
         super().configure()
         background(self.reap)
+        background(self.count_sectors)
         for n in range(2 * (self.options["load"] == "tez")):
             sh(f'sed -i "s|^framework:.*|framework_conf: $PWD/conf{n}|" etc/agent{n}.yaml')
+
+    def count_sectors(self):
+        """They tell what a disk did during a long hold."""
+        while True:
+            for (n, d), device in self.devices.items():
+                counts = list(map(int, Path(f"/sys/block/{device}/stat").read_text().split()))
+                self.note("sectors", host=f"worker{n}", disk=d, reads=counts[0], read=counts[2], writes=counts[4], written=counts[6])
+            time.sleep(1)
 
     def reap(self):
         """This process is its namespace's first, and a NodeManager takes a container that nobody has reaped to be alive."""

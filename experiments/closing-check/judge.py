@@ -69,7 +69,7 @@ class Judge:
         self.figures["faults"] = len(record.faults)
         for check in (self.answers, self.blocks, self.no_failures, self.durability, self.catching_up, self.epochs,
                       self.deposed, self.rules, self.lapses, self.unanswered, self.obedience, self.resumption, self.holds,
-                      self.shut_outs, self.evidence):
+                      self.idle_disks, self.shut_outs, self.evidence):
             check()
 
     def check(self, figure, kept, breach):
@@ -292,6 +292,17 @@ class Judge:
                     self.figures["table_releases" if port == "9866" else "releases"] += 1
                     self.time("release", last_free(hold, fault.healed) - max(fault.struck, hold["from_us"]), FALLBACK,
                               f"{hold['who']} in {fault}")
+
+    def idle_disks(self):
+        """A witness does not know a request's disk, so only a time in which all of its host's disks are idle counts."""
+        work = collections.defaultdict(list)
+        for sample in self.record["disk"]:
+            work[sample["host"][-1]] += [at(sample)] * (not sample["idle"])
+        for hold in self.record["held"]:
+            start, end, busy = hold["from_us"], at(hold), work[hold["who"][6]]
+            if not self.record.faults_within(start, end, SITE):
+                times = [start, *busy[bisect.bisect(busy, start):bisect.bisect(busy, end)], end]
+                self.time("idle_disk", max(b - a for a, b in zip(times, times[1:])), 5 * SECOND, f"{hold['who']} at {end}")
 
     def evidence(self):
         record = self.record

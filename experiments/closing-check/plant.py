@@ -98,6 +98,8 @@ PLANTS = [
     ("a mark at 201 ms", "late mark", stay_late("marked", "sent_us")),
     ("a failover of over 1 s", "late failover", resume_late),
     ("a release at 201 ms", "late release", hold_on),
+    ("a hold at idle disks", "late idle_disk", lambda record: add(record, "held", record["held"][0] | {
+        "from_us": SECOND, "awake_us": 7 * SECOND, "at_us": 7 * SECOND})),
     ("an endless hold", "late hold", lambda record: record["held"][0].update(from_us=at(record["held"][0]) - 180 * SECOND)),
 ]
 
