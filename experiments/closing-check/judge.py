@@ -295,9 +295,12 @@ class Judge:
 
     def idle_disks(self):
         """A witness does not know a request's disk, so only a time in which all of its host's disks are idle counts."""
-        work = collections.defaultdict(list)
-        for sample in self.record["disk"]:
-            work[sample["host"][-1]] += [at(sample)] * (not sample["idle"])
+        work, moved = collections.defaultdict(list), {}
+        # The rig of jobs flushes each disk every second, which is no work.
+        for sample in self.record["sectors"] or self.record["disk"]:
+            disk, sectors = (sample["host"], sample["disk"]), (sample.get("read"), sample.get("written"))
+            work[sample["host"][-1]] += [at(sample)] * (not sample.get("idle", moved.get(disk) == sectors))
+            moved[disk] = sectors
         for hold in self.record["held"]:
             start, end, busy = hold["from_us"], at(hold), work[hold["who"][6]]
             if not self.record.faults_within(start, end, SITE):
