@@ -46,13 +46,14 @@ class SoakIT extends OnHost {
     void heapThreadsAndDescriptorsStayLevelForTenThousandApplications(Line line) throws Exception {
         this.line = line;
         shuffle = host.start(line, Map.of("secret", "secret")).shuffle(0, MAPS, 2, 100);
-        runUntil(1000);
+        // By then the book has as many finished calls as it may keep.
+        runUntil(2000);
         Footprint settled = Footprint.of(host.server());
 
         while (applications < 10_000) {
             runUntil(applications + 1000);
-            // The book may keep 2 MB of finished calls. Beyond that, 120 bytes for each application would show.
-            settled.awaitAgain(host.server(), 3 << 20);
+            // The heap wavers by 0.6 MB. Keeping 300 bytes for each application would show.
+            settled.awaitAgain(host.server(), 1 << 20);
         }
 
         assertThat(heldRequests).isGreaterThan(applications);
