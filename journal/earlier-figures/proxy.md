@@ -1,6 +1,6 @@
 # The proxy of release 0.2.0
 
-The runs that the second section names are in [the fault runs](../../docs/performance/faults.md#in-front-of-real-spark).
+The runs that the second section names are in [the fault runs](proxy-faults.md#in-front-of-real-spark).
 
 ## Crowds
 
