@@ -15,3 +15,33 @@ So only separate machines can answer these:
 The smallest rig that answers them is the night's own: a master and six workers of 4 cores.
 
 The same rig is needed once more for the release's code, since the manual's figures for separate machines are of three older builds: **what does that code gain there, in turn with the tuned rival and with 0.2.0?**
+
+## What the benchmark needed
+
+| Need | Options | Choice |
+|---|---|---|
+| The slowest fetches | The agents' figures do not exist for plain Spark. Spark's metrics give only each task's sum | A plugin wraps the executor's shuffle client, for every contender |
+| A lost host | Destroying a machine needs a new one, and a new upload, for each run | Kill all its programs. Peers are refused at once, which is kinder than silence, to both sides |
+| Its slots | Workers offered 64 cores, so Spark would have started the lost executors beside the others | A night's workers offer exactly what they use |
+| The peak | An earlier night had 7.7 GB of live shuffles from 20 to 40 s | 30 s. The first tiny trial ended before that, so a mishap that misses is a fault of the run |
+
+## The answers
+
+[The manual](../docs/performance/faults.md) has the runs.
+
+1. **No.** Foreflow took 184 and 191 s, against 253 and 246. The loss cost it about 29 s and plain Spark about 17, probably because plain Spark has idle cores to make up for it. Neither side's slowest 1% moved.
+2. **No.** It took 180, 233 and 203 s, against 236 and 229. Those three differ far more than the hook could explain, so they show only that it does no large harm.
+3. **It was under half:** 38 and 40 s, where `observe` took 244 and 247 s and `active` 154 and 164. Linux counts these disks as 3% busy, because the cap lies above the device. [The estimate](what-was-saved.md) was changed for that, and no night ran afterwards.
+
+I planned on 3.5 minutes a run and three runs of each. A run took its makespan and 110 s more, and plain Spark needed 230 s for this seed, where it had needed 157 for another on other machines.
+One machine also vanished while plain Spark warmed up, for a reason that I do not know. So most rows have two runs, and the release's night was not raced on this rig.
+
+## The soak
+
+- **The heap swung by 4 MB.** The serial collector leaves garbage in three full collections of four. With that turned off, it wavers by 0.6 MB.
+- **The first limit, of 3 MB, passed a planted leak:** a hook that kept every registration, at 240 bytes each. A limit of 1 MB caught it on one of Spark's two lines, so that is about the smallest leak that the test can see.
+- **The test hung in its teardown.** `Process.onExit` goes by the process ID, and another process had taken that of an agent that was killed minutes before. Two other rigs had the same mistake.
+
+## The upgrade
+
+The first run of [the script](../experiments/upgrade-under-load/README.md) stopped only 0.2.0's supervisor. Its agent lived on, and `doctor` talked to that one. No job failed even so. systemd stops a unit's every process, and now so does the script.

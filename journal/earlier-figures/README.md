@@ -17,3 +17,5 @@ are in the manual.
 | [Simulator](simulator.md), [commands](commands.md) | Their speed, and the simulator's accuracy |
 | [Later simulations](simulated.md) | Harrow, foresight, larger blocks and single jobs, at the commits that it names |
 | [The proxy](proxy.md) | Crowds of readers, and restarts under the supervisor |
+| [The proxy under faults](proxy-faults.md), [its steering](proxy-steering.md) | Release 0.2.0 under 1,143 faults, and on Linux routers |
+| [The first hook](first-hook.md) | Single shuffles and queries on separate machines, at commit f785f10f |
