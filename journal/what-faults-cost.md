@@ -45,3 +45,9 @@ One machine also vanished while plain Spark warmed up, for a reason that I do no
 ## The upgrade
 
 The first run of [the script](../experiments/upgrade-under-load/README.md) stopped only 0.2.0's supervisor. Its agent lived on, and `doctor` talked to that one. No job failed even so. systemd stops a unit's every process, and now so does the script.
+
+## The release on the same rig
+
+There was time for [the SQL job and the cached one](../docs/performance/real-kernel.md#results), on spindles. On that query the hook gains only 5% over 0.2.0's proxy, which is within the runs' spread. The first agent is nearly three times as slow as tuned Spark.
+
+The agents reckoned to have saved 98 to 102 s of that query, which tuned Spark runs in about 20 s more than they do. Their hosts had Linux's default read-ahead, with which plain Spark is far slower, and no run observed at that setting. So this neither confirms the estimate nor refutes it.
