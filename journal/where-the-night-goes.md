@@ -108,6 +108,11 @@ evicts the others. The next scan of the table is then cut at each.
 A spindle loses little by that: up to 1 s a night. A disk that is capped at 150 operations gives 9 MB/s. The capped machines' records have spells of just such reads in the night's first 20 s, for up to 5 s on one host, and we infer that this was their cause.
 The agent now [drops those pages first](../docs/internals/tables.md). Its gain by itself was not measured.
 
+## The final race
+
+On seed 11 the finished build gained 1.13 times, where the build before it had gained 1.25 on seed 7. The seed and the machine both differ, and there was no time to race the two builds in turn.
+**So we cannot tell whether the newer one is slower.** Its disks sought for 38, 30 and 34 s, against 29 to 31 in the runs above.
+
 ## What is left
 
 - **Shuffles still seek for about 10 s.** On one disk, a quarter to two thirds of those seeks were for under 600 kB. We infer that they are mostly tasks that get ahead of the runs in their own host's files.
