@@ -16,7 +16,8 @@ final class SavingWords {
 
     /** A paragraph. */
     static String of(NightReport night) {
-        return "\n" + estimate(night.saved()) + "\n" + comparison(night);
+        Comparison clock = Comparison.of(night);
+        return "\n" + estimate(night.saved(), clock) + "\n" + clock.words(night.saved());
     }
 
     /** For the end of a night's line. */
@@ -29,7 +30,7 @@ final class SavingWords {
                 : ", about " + span(saved.time().seconds()) + " saved";
     }
 
-    private static String estimate(Saved saved) {
+    private static String estimate(Saved saved, Comparison clock) {
         Figure time = saved.time();
         String gap = saved.unwatchedJobs() == 0
                 ? ""
@@ -39,6 +40,13 @@ final class SavingWords {
             return "Saved: not known, since no leader has heard from agents for the whole of a job.";
         } else if (saved.unmanaged()) {
             return "Saved: nothing, since no agent was active." + gap;
+        }
+        if (saved.unmanagedJobs() > 0) {
+            gap += " No agent was active for " + saved.unmanagedJobs() + " of the jobs.";
+        }
+        if (clock.contradictsEstimates()) {
+            return "Saved: Foreflow cannot tell. It estimates " + span(time.seconds())
+                    + " at the disks, but the lengths of the nights do not bear such estimates out." + gap;
         } else if (time.seconds() < 1) {
             return "Saved: nothing at the disks, since they were not kept busy by seeks that Foreflow could spare them."
                     + gap;
@@ -49,31 +57,51 @@ final class SavingWords {
                 + "\n  The night ends that much sooner only if its last jobs waited for the earlier work, and not for the clock.";
     }
 
-    /** Sets the estimates against what the clock showed on nights with no active agent. */
-    private static String comparison(NightReport night) {
-        List<Earlier> nights = new ArrayList<>(night.earlier());
-        if (night.timeline().stream().allMatch(run -> run.longLived() || run.endMillis() != 0)) {
-            nights.add(new Earlier(
-                    night.startMillis(),
-                    night.endMillis(),
-                    (int) (night.saved().watchedJobs() + night.saved().unwatchedJobs()),
-                    night.saved()));
+    /** Sets the estimates against what the clock showed on nights with no active agent. A night that was partly managed is of neither kind. */
+    private record Comparison(List<Earlier> unmanaged, List<Earlier> managed) {
+        static Comparison of(NightReport night) {
+            List<Earlier> nights = new ArrayList<>(night.earlier());
+            if (night.timeline().stream().allMatch(run -> run.longLived() || run.endMillis() != 0)) {
+                nights.add(new Earlier(
+                        night.startMillis(),
+                        night.endMillis(),
+                        (int) (night.saved().watchedJobs() + night.saved().unwatchedJobs()),
+                        night.saved()));
+            }
+            return new Comparison(
+                    nights.stream().filter(each -> each.saved().unmanaged()).toList(),
+                    nights.stream()
+                            .filter(each -> each.saved().watchedJobs() > 0
+                                    && each.saved().unmanagedJobs() == 0)
+                            .toList());
         }
-        List<Earlier> unmanaged =
-                nights.stream().filter(each -> each.saved().unmanaged()).toList();
-        List<Earlier> managed = nights.stream()
-                .filter(each -> each.saved().watchedJobs() > 0 && !each.saved().unmanaged())
-                .toList();
-        if (unmanaged.isEmpty()) {
-            return night.saved().time().seconds() < 1
+
+        /** Whether the saving by the clock lies outside the estimates' range, by a second or more. */
+        boolean contradictsEstimates() {
+            if (unmanaged.isEmpty() || managed.isEmpty()) {
+                return false;
+            }
+            double seconds = mean(unmanaged, SavingWords::seconds) - mean(managed, SavingWords::seconds);
+            return seconds <= mean(managed, each -> each.saved().time().leastSeconds()) - 1
+                    || seconds >= mean(managed, each -> each.saved().time().mostSeconds()) + 1;
+        }
+
+        String words(Saved tonight) {
+            if (unmanaged.isEmpty()) {
+                return tonight.watchedJobs() == 0
+                        ? ""
+                        : "  Foreflow cannot tell how the night's length has changed until you run one after 'foreflow mode observe --all'.\n";
+            }
+            return managed.isEmpty()
                     ? ""
-                    : "  To test it, run a night after 'foreflow mode observe --all'.\n";
+                    : "  By the clock, " + describe(unmanaged, "unmanaged") + ", and " + describe(managed, "managed")
+                            + ", with an estimated "
+                            + span(mean(managed, each -> each.saved().time().seconds())) + " saved.\n";
         }
-        return managed.isEmpty()
-                ? ""
-                : "  By the clock, " + describe(unmanaged, "unmanaged") + ", and " + describe(managed, "managed")
-                        + ", with an estimated "
-                        + span(mean(managed, each -> each.saved().time().seconds())) + " saved.\n";
+    }
+
+    private static double seconds(Earlier night) {
+        return (night.endMillis() - night.startMillis()) / 1e3;
     }
 
     private static String describe(List<Earlier> nights, String kind) {
@@ -82,7 +110,7 @@ final class SavingWords {
                         nights.size(),
                         kind,
                         Math.round(mean(nights, Earlier::jobs)),
-                        span(mean(nights, each -> (each.endMillis() - each.startMillis()) / 1e3)));
+                        span(mean(nights, SavingWords::seconds)));
     }
 
     private static double mean(List<Earlier> nights, ToDoubleFunction<Earlier> measure) {

@@ -9,6 +9,8 @@ import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** From agents' reports, through the log of runs, to what {@code night} prints. */
 class SavingsTest {
@@ -18,6 +20,8 @@ class SavingsTest {
     private long nowMillis = 20_000 * DAY;
     private Foresight leader = elect();
     private String mode = "active";
+    private List<String> trial = List.of();
+    private int hosts = 4;
     private long incarnation = 1;
     private double savedSeconds = 5000;
 
@@ -101,11 +105,72 @@ class SavingsTest {
                         ", unmanaged");
     }
 
+    @Test
+    void aHostThatLeftWhileActiveMakesNoLaterNightManaged() {
+        work(1, 0);
+        hosts--;
+        mode = "observe";
+        work(2, 0);
+        run("a", 100, 0);
+
+        assertThat(night()).contains("no agent was active");
+    }
+
+    @Test
+    void whatAgentsThatAreAllCutOffHaveDoneIsNotKnown() {
+        work(1, 0);
+        hosts = 0;
+        work(2, 0);
+        run("a", 100, 0);
+
+        assertThat(night()).contains("Saved: not known");
+    }
+
+    @Test
+    void aTrialManagesOnlyTheJobsThatItNames() {
+        trial = List.of("job_1_1");
+        work(1, 0);
+        run("a", 100, 0);
+        assertThat(night()).contains("no agent was active");
+
+        JobRun named = start("b").toBuilder().setId("application_1_1").build();
+        work(100, 0.5);
+        end(named);
+        assertThat(night()).contains("about 0:00:50", "No agent was active for 1 of the jobs");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "900, 0.1, true",
+        "1020, 0.1, true",
+        "1030, 0.1, false",
+        "1390, 0.1, false",
+        "1500, 0.1, true",
+        "900, 0, true",
+        "1000, 0, false"
+    })
+    void noRangeIsGivenThatTheClockContradicts(int unmanagedSeconds, double savedEachSecond, boolean contradicts) {
+        mode = "observe";
+        run("a", unmanagedSeconds, 0);
+        nowMillis += DAY;
+        mode = "active";
+        run("a", 1000, savedEachSecond);
+
+        assertThat(night().contains("cannot tell")).isEqualTo(contradicts);
+        assertThat(night().contains("between")).isEqualTo(!contradicts && savedEachSecond > 0);
+    }
+
+    private void run(String name, int seconds, double savedEachSecond) {
+        JobRun job = start(name);
+        work(seconds, savedEachSecond);
+        end(job);
+    }
+
     private Foresight elect() {
         return new Foresight(log, Nights.DAYS, List::of, () -> nowMillis, Foresight.Learning.AT_ONCE);
     }
 
-    /** Four hosts report each second. */
+    /** The hosts report each second. */
     private void work(int seconds, double savedEachSecond) {
         for (int second = 0; second < seconds; second++) {
             nowMillis += 1000;
@@ -113,8 +178,11 @@ class SavingsTest {
             var report = AgentReport.newBuilder()
                     .setIncarnation(incarnation)
                     .setMode(mode)
+                    .addAllTrial(trial)
                     .setSavedSeconds(savedSeconds);
-            for (int host = 0; host < 4; host++) {
+            int connected = hosts;
+            leader.savings().setConnected(host -> host < connected, nowMillis);
+            for (int host = 0; host < hosts; host++) {
                 leader.savings().take(host, report.build(), nowMillis);
             }
         }

@@ -10,18 +10,23 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.security.MessageDigest;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +52,7 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         answer(context.channel(), request)
                 .exceptionally(StatusHandler::failure)
-                .thenAccept(reply -> context.writeAndFlush(encode(reply)).addListener(ChannelFutureListener.CLOSE));
+                .thenAccept(reply -> send(context.channel(), reply));
     }
 
     private CompletableFuture<Reply> answer(Channel channel, FullHttpRequest request) {
@@ -109,16 +114,41 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         return Reply.text(500, "failed; see the node's log");
     }
 
-    private static FullHttpResponse encode(Reply reply) {
-        FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(reply.code()),
-                Unpooled.wrappedBuffer(reply.body().getBytes(UTF_8)));
-        response.headers()
+    private static void send(Channel channel, Reply reply) {
+        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.code()));
+        head.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType() + "; charset=utf-8")
-                .set(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set("x-content-type-options", "nosniff");
-        return response;
+        HttpContent body = contentOf(reply.body());
+        Iterator<String> more = reply.more().iterator();
+        // Either way, the client can tell an answer that broke off.
+        if (more.hasNext()) {
+            HttpUtil.setTransferEncodingChunked(head, true);
+        } else {
+            HttpUtil.setContentLength(head, body.content().readableBytes());
+        }
+        channel.write(head);
+        channel.write(body);
+        sendRest(channel, more);
+    }
+
+    /** Other connections have their turn between two pieces. */
+    private static void sendRest(Channel channel, Iterator<String> pieces) {
+        if (!pieces.hasNext()) {
+            channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        channel.writeAndFlush(contentOf(pieces.next())).addListener(sent -> {
+            if (sent.isSuccess()) {
+                channel.eventLoop().schedule(() -> sendRest(channel, pieces), 0, TimeUnit.SECONDS);
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    private static HttpContent contentOf(String text) {
+        return new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
     }
 }

@@ -53,6 +53,7 @@ final class LeaderReports {
                 .setIncarnation(status.incarnation())
                 .setVersion(status.version())
                 .setMode(status.mode())
+                .addAllTrial(status.trial())
                 .setProblem(status.problem())
                 .setFilesUnreadable(filesUnreadable)
                 .setCertificateExpiry(status.certificateExpiry())

@@ -62,9 +62,11 @@ final class DriverPods {
 
     private List<JsonNode> read(String query) throws IOException {
         List<JsonNode> values = new ArrayList<>();
-        try (JsonParser parser = Json.MAPPER.createParser(reader.read(url + query))) {
+        try (SourceAnswer answer = reader.read(url + query);
+                JsonParser parser = Json.MAPPER.createParser(answer.body)) {
+            UsedFields fields = new UsedFields(parser);
             while (parser.nextToken() != null) {
-                values.add(JobSource.readUsedFields(parser));
+                values.add(fields.read());
             }
         }
         return values;

@@ -2,12 +2,8 @@ package io.foreflow.controller.jobs;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.foreflow.common.Json;
 import io.foreflow.common.model.Names;
 import io.foreflow.controller.jobs.SourceFailure.Cause;
@@ -15,7 +11,6 @@ import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,12 +31,7 @@ final class JobSource {
 
     private static final Set<String> SPARK_LIVE_STATES = Set.of("WAITING", "RUNNING", "UNKNOWN");
 
-    /** YARN says about 2 kB of each application, which as a whole tree would take a gigabyte for a large night. */
-    private static final Set<String> USED_FIELDS =
-            Set.of(("status apps app activeapps completedapps id name user queue state"
-                            + " startedTime finishedTime finalStatus starttime duration applicationTags"
-                            + DriverPods.USED_FIELDS)
-                    .split(" "));
+    private static final Set<String> YARN_FAILURES = Set.of("FAILED", "KILLED");
 
     final String url;
     private final SourceReader reader;
@@ -50,6 +40,7 @@ final class JobSource {
     private Set<String> runningIds = Set.of();
     private long listingCount;
     private boolean isStandby;
+    private Optional<String> savedVersion = Optional.empty();
     private Optional<SourceException> recentEndsFailure = Optional.empty();
     private Optional<SourceException> allEndsFailure = Optional.empty();
 
@@ -74,9 +65,16 @@ final class JobSource {
         return recentEndsFailure.or(() -> allEndsFailure);
     }
 
-    /** Blocks. */
-    RunLogChange saved() throws IOException {
-        return SavedRuns.parse(new String(reader.read(url), StandardCharsets.UTF_8));
+    /** Blocks. Empty if it is as it was when last read, unless it is wanted anyway. */
+    Optional<RunLogChange> saved(boolean evenIfUnchanged) throws IOException {
+        try (SourceAnswer answer = reader.read(url)) {
+            if (!evenIfUnchanged && answer.version.isPresent() && answer.version.equals(savedVersion)) {
+                return Optional.empty();
+            }
+            RunLogChange saved = SavedRuns.read(answer.body);
+            savedVersion = answer.version;
+            return Optional.of(saved);
+        }
     }
 
     /**
@@ -140,43 +138,20 @@ final class JobSource {
     }
 
     private List<JobRun> read(String from) throws IOException {
-        byte[] body = reader.read(from);
-        try (JsonParser parser = Json.MAPPER.createParser(body)) {
-            JsonNode listing = parser.nextToken() == null ? MissingNode.getInstance() : readUsedFields(parser);
+        SourceAnswer answer = reader.read(from);
+        try (answer;
+                JsonParser parser = Json.MAPPER.createParser(answer.body)) {
+            JsonNode listing = parser.nextToken() == null ? MissingNode.getInstance() : new UsedFields(parser).read();
             isStandby = listing.path("status").asText().equals("STANDBY");
             return parse(listing);
         } catch (JsonProcessingException e) {
             throw new SourceException(
                     Cause.FORMAT,
-                    "it is not whole JSON, and begins " + SourceReader.quote(body)
+                    "it is not whole JSON, and begins " + SourceReader.quote(answer.start)
                             + (url.startsWith("file:")
                                     ? "; the name of a saved /api/runs.txt must end in .txt"
                                     : "; the URL of a list of jobs ends in /json/ for Spark, and in /ws/v1/cluster/apps for YARN"));
         }
-    }
-
-    static JsonNode readUsedFields(JsonParser parser) throws IOException {
-        if (parser.isExpectedStartArrayToken()) {
-            ArrayNode array = Json.MAPPER.createArrayNode();
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                array.add(readUsedFields(parser));
-            }
-            return array;
-        } else if (!parser.isExpectedStartObjectToken()) {
-            return TextNode.valueOf(parser.getText());
-        }
-        ObjectNode object = Json.MAPPER.createObjectNode();
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            parser.nextToken();
-            if (name.equals(DriverPods.LABELS)) {
-                object.set(name, parser.<JsonNode>readValueAsTree());
-            } else if (USED_FIELDS.contains(name)) {
-                object.set(name, readUsedFields(parser));
-            } else {
-                parser.skipChildren();
-            }
-        }
-        return object;
     }
 
     List<JobRun> parse(JsonNode listing) throws IOException {
@@ -189,7 +164,8 @@ final class JobSource {
                         .setQueue(text(application, "queue"))
                         .setStartMillis(application.path("startedTime").asLong())
                         .setEndMillis(application.path("finishedTime").asLong())
-                        .setFailed(Set.of("FAILED", "KILLED").contains(text(application, "finalStatus")))
+                        .setFailed(YARN_FAILURES.contains(text(application, "state"))
+                                || YARN_FAILURES.contains(text(application, "finalStatus")))
                         .build()));
         for (String list : List.of("activeapps", "completedapps")) {
             listing.path(list).forEach(application -> {

@@ -1,17 +1,14 @@
 package io.foreflow.controller.jobs;
 
-import com.google.protobuf.TextFormat;
 import io.foreflow.common.BadInputException;
-import io.foreflow.common.Chores;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.jobs.Forecast;
 import io.foreflow.controller.planner.jobs.Foresight;
-import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,11 +17,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +34,7 @@ public final class JobWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(JobWatch.class);
 
     private static final Duration SURVEY_PERIOD = Duration.ofMillis(250);
-    /** Work that grows with the night's jobs rests for this many times its length, up to a limit. */
-    private static final int REST_FACTOR = 8;
 
-    private static final Duration REST_MAX = Duration.ofSeconds(20);
     /** From fewer runs than this, a forecast is quick enough to be made for each question. */
     private static final int MANY_RUNS = 10_000;
 
@@ -57,37 +51,35 @@ public final class JobWatch implements AutoCloseable {
     private final AtomicReference<@Nullable Made> made = new AtomicReference<>();
     private final Foresight foresight;
     private final Leader leader;
-    private final SourceHealth health;
-    private final ScheduledExecutorService threads;
+    private final Supplier<JobSetup> setup;
+    private final MeterRegistry metrics;
+    private final ScheduledExecutorService threads =
+            Executors.newScheduledThreadPool(4, new DefaultThreadFactory("jobs", true));
     /** An answer may wait for a night to be learnt, and a job that no source lists meanwhile would count as failed. */
     private final ExecutorService queries =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("job-queries", true));
 
     private volatile Optional<Forecast> forecast = Optional.empty();
 
-    public JobWatch(JobSettings settings, Foresight foresight, Leader leader, StatusServer status) {
+    /** Replaced under the lock of {@link #threads}. */
+    private volatile Followers followers;
+
+    /** Asking for the set-up must not block. */
+    public JobWatch(Supplier<JobSetup> setup, Foresight foresight, Leader leader, StatusServer status) {
+        this.setup = setup;
         this.foresight = foresight;
         this.leader = leader;
-        health = new SourceHealth(settings.sources(), System::currentTimeMillis, status.metrics());
-        threads =
-                Executors.newScheduledThreadPool(settings.sources().size() + 3, new DefaultThreadFactory("jobs", true));
-        SourceReader reader = new SourceReader(settings.kerberos(), settings.kubernetes());
-        for (String url : settings.sources()) {
-            JobSource source = new JobSource(url, reader, settings.tags());
-            repeat(new Follower(source)::poll, Foresight.LISTING_PERIOD, source.isSaved() ? REST_FACTOR : 0);
-        }
-        repeat(this::missUnlistedJobs, Foresight.LISTING_PERIOD, 0);
-        // Followers do it too, so that one that is elected has learnt the earlier nights.
-        repeat(foresight::survey, SURVEY_PERIOD, REST_FACTOR);
-        repeat(this::updateForecast, Foresight.LISTING_PERIOD, 0);
+        metrics = status.metrics();
+        followers = follow(setup.get().settings());
+        Pace.repeat(threads, SURVEY_PERIOD, false, this::takeUpSources);
+        Pace.repeat(threads, Foresight.LISTING_PERIOD, false, this::missUnlistedJobs);
+        // Other replicas do it too, so that one that is elected has learnt the earlier nights.
+        Pace.repeat(threads, SURVEY_PERIOD, true, foresight::survey);
+        Pace.repeat(threads, Foresight.LISTING_PERIOD, false, this::updateForecast);
         status.get("/api/forecast", queries, query -> asLeader(() -> Reply.json(recentForecast())))
                 .slowGet("/api/jobs", queries, query -> asLeader(() -> Reply.json(foresight.learnt())))
                 .slowGet("/api/night", queries, query -> asLeader(() -> night(query.getOrDefault("back", "0"))))
-                .slowGet(
-                        "/api/runs.txt",
-                        queries,
-                        query -> asLeader(
-                                () -> Reply.text(Reply.OK, TextFormat.printer().printToString(foresight.runs()))))
+                .slowGet("/api/runs.txt", queries, query -> asLeader(() -> SavedRuns.print(foresight.runs())))
                 .slowAction(
                         "/api/jobs/forget",
                         query -> CompletableFuture.supplyAsync(
@@ -113,44 +105,48 @@ public final class JobWatch implements AutoCloseable {
 
     /** Empty on a replica that does not lead. */
     public List<SourceFailure> failures() {
-        return health.failures();
+        return followers.failures();
     }
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        synchronized (threads) {
+            threads.shutdownNow();
+            followers.close();
+        }
         queries.shutdownNow();
     }
 
     private List<String> warnings() {
-        return failures().stream().map(SourceFailure::sentence).toList();
+        return Stream.concat(
+                        setup
+                                .get()
+                                .refusal()
+                                .map(why -> "The leader keeps its earlier job rules and sources: " + why)
+                                .stream(),
+                        failures().stream().map(SourceFailure::sentence))
+                .toList();
     }
 
-    private void repeat(Chores.Step step, Duration period, int restFactor) {
-        repeatAfter(0, Chores.guarded("Watching jobs", step), period, restFactor);
+    private Followers follow(JobSettings settings) {
+        return new Followers(settings, foresight, leader::leads, this::commitAll, metrics);
     }
 
-    private void repeatAfter(long delayNanos, Runnable step, Duration period, int restFactor) {
-        threads.schedule(
-                () -> {
-                    long beganNanos = System.nanoTime();
-                    step.run();
-                    repeatAfter(
-                            Math.max(period.toNanos(), restNanos(restFactor, beganNanos)), step, period, restFactor);
-                },
-                delayNanos,
-                TimeUnit.NANOSECONDS);
+    private void takeUpSources() {
+        JobSettings settings = setup.get().settings();
+        synchronized (threads) {
+            if (!settings.equals(followers.settings) && !threads.isShutdown()) {
+                followers.close();
+                followers = follow(settings);
+            }
+        }
     }
 
     /** On a timer of its own, since every source may be down, or hang. */
     private void missUnlistedJobs() {
         if (leader.leads()) {
-            store(List.of());
+            commitAll(() -> foresight.newsIn(List.of()));
         }
-    }
-
-    private boolean store(List<JobRun> listed) {
-        return commitAll(() -> foresight.newsIn(listed));
     }
 
     /** Every open live page asks for one, and a large night's takes seconds. Meanwhile the last one serves. */
@@ -163,16 +159,12 @@ public final class JobWatch implements AutoCloseable {
                 && last.warnings.equals(warnings)
                 && (last.staleNanos - beganNanos > 0
                         || !made.compareAndSet(
-                                last, new Made(last.forecast, warnings, beganNanos + REST_MAX.toNanos())))) {
+                                last, new Made(last.forecast, warnings, beganNanos + Pace.REST_MAX.toNanos())))) {
             return last.forecast;
         }
         Forecast next = foresight.forecast(warnings);
-        made.set(new Made(next, warnings, System.nanoTime() + restNanos(REST_FACTOR, beganNanos)));
+        made.set(new Made(next, warnings, System.nanoTime() + Pace.restNanos(beganNanos)));
         return next;
-    }
-
-    private static long restNanos(int factor, long beganNanos) {
-        return Math.min(REST_MAX.toNanos(), factor * (System.nanoTime() - beganNanos));
     }
 
     private void updateForecast() {
@@ -248,43 +240,5 @@ public final class JobWatch implements AutoCloseable {
                         .orElse(Double.NaN))
                 .description(description)
                 .register(status.metrics());
-    }
-
-    /** Follows one source. */
-    private final class Follower {
-        private final JobSource source;
-        /** The latest end that has been stored of this source, by its own clock. */
-        private long endedMillis;
-
-        Follower(JobSource source) {
-            this.source = source;
-        }
-
-        void poll() {
-            if (!leader.leads()) {
-                endedMillis = 0;
-                health.forget(source);
-                return;
-            }
-            health.asking(source);
-            try {
-                if (source.isSaved()) {
-                    RunLogChange saved = source.saved();
-                    commitAll(() -> foresight.newsInSaved(saved));
-                } else {
-                    List<JobRun> listed = source.list(endedMillis, JobWatch.this::store);
-                    if (store(listed)) {
-                        // One end that is dated far ahead must not hide those to come.
-                        endedMillis = Math.min(
-                                System.currentTimeMillis(),
-                                listed.stream().mapToLong(JobRun::getEndMillis).reduce(endedMillis, Math::max));
-                    }
-                }
-                health.answered(source);
-            } catch (IOException | RuntimeException e) {
-                LOG.debug("A job source failed", e);
-                health.failed(source, e);
-            }
-        }
     }
 }

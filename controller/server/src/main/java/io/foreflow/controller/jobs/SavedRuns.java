@@ -1,14 +1,34 @@
 package io.foreflow.controller.jobs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.TextFormat;
+import io.foreflow.common.status.Reply;
 import io.foreflow.controller.jobs.SourceFailure.Cause;
 import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** Reads a saved {@code /api/runs.txt} of any release. */
+/** Writes {@code /api/runs.txt}, and reads that of any release. The text can take a gigabyte, so it is never held whole. */
 final class SavedRuns {
+    private static final int PIECE_RUNS = 32;
+    private static final int PIECE_CHARACTERS = 1 << 16;
+
+    /** Enough for the last run and all the orders to forget, which follow it. */
+    private static final int PIECE_MAX_CHARACTERS = 1 << 25;
+
+    /** Twice what a log keeps. */
+    private static final int RUNS_MAX = 800_000;
+
+    private static final String RUN_START = "\nruns {";
+
     /** A leader prints a later release's fields by number. Any other unknown field is still an error. */
     private static final Pattern NUMBERED = Pattern.compile("(?m)^( *)\\d+(:? \\{$(?s:.*?)^\\1\\}|: .*)");
 
@@ -20,13 +40,55 @@ final class SavedRuns {
 
     private SavedRuns() {}
 
-    static RunLogChange parse(String text) throws SourceException {
+    static Reply print(RunLogChange log) {
+        List<JobRun> runs = log.getRunsList();
+        int pieces = (runs.size() + PIECE_RUNS - 1) / PIECE_RUNS;
+        return new Reply(Reply.OK, "text/plain", "", () -> IntStream.rangeClosed(0, pieces)
+                .mapToObj(piece -> piece == pieces
+                        ? log.toBuilder().clearRuns()
+                        : RunLogChange.newBuilder()
+                                .addAllRuns(runs.subList(
+                                        piece * PIECE_RUNS, Math.min(runs.size(), (piece + 1) * PIECE_RUNS))))
+                .map(TextFormat.printer()::printToString)
+                .iterator());
+    }
+
+    static RunLogChange read(InputStream in) throws IOException {
+        Reader reader = new InputStreamReader(in, UTF_8);
+        RunLogChange.Builder log = RunLogChange.newBuilder();
+        StringBuilder unparsed = new StringBuilder();
+        char[] buffer = new char[PIECE_CHARACTERS];
+        long linesBefore = 0;
+        for (int count = reader.read(buffer); count >= 0; count = reader.read(buffer)) {
+            String more = new String(buffer, 0, count);
+            int cut = more.lastIndexOf(RUN_START) + 1;
+            if (cut > 0) {
+                String piece = unparsed.append(more, 0, cut).toString();
+                log.mergeFrom(parse(piece, linesBefore));
+                linesBefore += piece.chars().filter(each -> each == '\n').count();
+                unparsed.setLength(0);
+            }
+            unparsed.append(more, cut, count);
+            if (unparsed.length() > PIECE_MAX_CHARACTERS || log.getRunsCount() > RUNS_MAX) {
+                throw refusal("it holds more than a log of runs can");
+            }
+        }
+        return log.mergeFrom(parse(unparsed.toString(), linesBefore)).build();
+    }
+
+    private static SourceException refusal(String why) {
+        return new SourceException(Cause.FORMAT, "it is not a saved /api/runs.txt (" + why + ")");
+    }
+
+    private static RunLogChange parse(String piece, long linesBefore) throws SourceException {
+        String text = piece.replaceFirst("^\uFEFF", "");
         String named = FAILURE_REPORTED.matcher(text).replaceAll("  failure_reported:");
         named = ALSO_START.matcher(named).replaceAll("  also_start_millis:");
         try {
             return TextFormat.parse(NUMBERED.matcher(named).replaceAll(""), RunLogChange.class);
         } catch (TextFormat.ParseException e) {
-            throw new SourceException(Cause.FORMAT, "it is not a saved /api/runs.txt (" + e.getMessage() + ")");
+            throw refusal(
+                    String.valueOf(e.getMessage()).replaceFirst("^\\d+", Long.toString(linesBefore + e.getLine())));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.foreflow.controller.jobs;
 import io.foreflow.controller.jobs.SourceFailure.Cause;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,8 @@ final class SourceHealth {
 
     private final List<String> urls;
     private final LongSupplier wallMillis;
+    private final MeterRegistry metrics;
+    private final List<Gauge> gauges = new ArrayList<>();
     private final Map<String, SourceFailure> failures = new HashMap<>();
     private final Map<String, Long> askedMillis = new HashMap<>();
     /** Those that have answered or failed in this term. */
@@ -32,17 +35,22 @@ final class SourceHealth {
     SourceHealth(List<String> urls, LongSupplier wallMillis, MeterRegistry metrics) {
         this.urls = urls;
         this.wallMillis = wallMillis;
+        this.metrics = metrics;
         for (String url : urls) {
             for (Cause cause : Cause.values()) {
-                Gauge.builder("foreflow.job.source.failing", () -> failureOf(url)
+                gauges.add(Gauge.builder("foreflow.job.source.failing", () -> failureOf(url)
                                 .filter(failure -> failure.cause() == cause)
                                 .map(failure -> 1)
                                 .orElse(0))
                         .tags("source", SourceReader.withoutSecrets(url), "cause", cause.label())
                         .description("1 while this replica leads and cannot read the job source, for this cause")
-                        .register(metrics);
+                        .register(metrics));
             }
         }
+    }
+
+    void removeGauges() {
+        gauges.forEach(metrics::remove);
     }
 
     synchronized void asking(JobSource source) {

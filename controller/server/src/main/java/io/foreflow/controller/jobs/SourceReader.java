@@ -21,7 +21,7 @@ final class SourceReader {
     private static final int TIMEOUT_MILLIS = 5000;
     private static final int REDIRECTS_MAX = 20;
     private static final String NEGOTIATE = "Negotiate";
-    private static final int REFUSAL_MAX_BYTES = 4096;
+
     private static final int QUOTED_MAX_CHARACTERS = 160;
 
     /** What a standby ResourceManager says when it has none to redirect to. Its status is then 307, or even 200. */
@@ -39,12 +39,12 @@ final class SourceReader {
     }
 
     /** Blocks. */
-    byte[] read(String url) throws IOException {
+    SourceAnswer read(String url) throws IOException {
         return read(URI.create(url), REDIRECTS_MAX);
     }
 
     /** A standby redirects to the active ResourceManager, which needs a token of its own. */
-    private byte[] read(URI url, int redirectsLeft) throws IOException {
+    private SourceAnswer read(URI url, int redirectsLeft) throws IOException {
         URLConnection connection = open(url);
         if (kerberos.isPresent() && connection instanceof HttpURLConnection first && wantsKerberos(first)) {
             first.disconnect();
@@ -62,14 +62,7 @@ final class SourceReader {
             http.disconnect();
             return read(target.get(), redirectsLeft - 1);
         }
-        try (InputStream in = connection.getInputStream()) {
-            byte[] body = in.readAllBytes();
-            if (body.length < connection.getContentLengthLong()) {
-                throw new SourceException(Cause.UNREACHABLE, "its answer broke off after " + body.length + " bytes");
-            }
-            requireActive(body);
-            return body;
-        }
+        return new SourceAnswer(connection);
     }
 
     /** A URL as pages and metrics may show it. */
@@ -79,7 +72,7 @@ final class SourceReader {
 
     /** The first words of an answer, which may be a web page, and must not steer a terminal. */
     static String quote(byte[] body) {
-        String words = startOf(body)
+        String words = new String(body, UTF_8)
                 .replaceAll("<[^>]*>|[\\p{Cc}\\s]", " ")
                 .replaceAll(" +", " ")
                 .strip();
@@ -119,7 +112,7 @@ final class SourceReader {
         }
         String answers = "it answers " + status;
         try (InputStream in = status < HTTP_BAD_REQUEST ? http.getInputStream() : http.getErrorStream()) {
-            byte[] body = in == null ? new byte[0] : in.readNBytes(REFUSAL_MAX_BYTES);
+            byte[] body = in == null ? new byte[0] : in.readNBytes(SourceAnswer.START_BYTES);
             requireActive(body);
             Optional<String> target = targetOf(http);
             if (status == HTTP_UNAUTHORIZED || status == HTTP_FORBIDDEN) {
@@ -146,14 +139,10 @@ final class SourceReader {
                 : "wants credentials other than Kerberos, and Foreflow has none";
     }
 
-    private static void requireActive(byte[] body) throws SourceException {
-        if (NO_ACTIVE.matcher(startOf(body)).find()) {
+    static void requireActive(byte[] body) throws SourceException {
+        if (NO_ACTIVE.matcher(new String(body, UTF_8)).find()) {
             throw new SourceException(
                     Cause.STANDBY, "it is a standby, and knows of no active ResourceManager: " + quote(body));
         }
-    }
-
-    private static String startOf(byte[] body) {
-        return new String(body, 0, Math.min(body.length, REFUSAL_MAX_BYTES), UTF_8);
     }
 }

@@ -26,9 +26,9 @@ public final class ControllerCommand implements Callable<Integer> {
         if (checks) {
             return 0;
         }
-        ReloadedJobRules rules = new ReloadedJobRules(file, config.planner().jobs());
-        rules.start();
-        Throwable cause = new ControllerNode(config, Replica::start, rules, new HeapGrowth()::expect)
+        ReloadedJobSetup jobs = new ReloadedJobSetup(file, config);
+        jobs.start();
+        Throwable cause = new ControllerNode(config, Replica::start, jobs, new HeapGrowth()::expect)
                 .failure()
                 .join();
         LoggerFactory.getLogger(ControllerCommand.class).error("This replica cannot go on", cause);

@@ -7,11 +7,11 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.model.TopologyWatch;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.status.StatusServer;
+import io.foreflow.controller.jobs.JobSetup;
 import io.foreflow.controller.jobs.JobWatch;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.jobs.Foresight;
-import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.StateMachine;
@@ -21,7 +21,6 @@ import io.foreflow.controller.server.ControllerServer;
 import io.foreflow.controller.warmup.WarmUp;
 import io.foreflow.controller.watch.Watch;
 import io.micrometer.core.instrument.Gauge;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,11 +51,11 @@ public final class ControllerNode implements AutoCloseable {
     private final Registrar registrar;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
-        this(config, logs, config.planner()::jobs, hosts -> {});
+        this(config, logs, () -> ReloadedJobSetup.of(config, Optional.empty()), hosts -> {});
     }
 
     /** {@code sizes} is told how many hosts to expect, at the start and at each change. */
-    ControllerNode(ControllerConfig config, LogStarter logs, Supplier<List<JobRule>> jobRules, IntConsumer sizes)
+    ControllerNode(ControllerConfig config, LogStarter logs, Supplier<JobSetup> jobs, IntConsumer sizes)
             throws InterruptedException {
         AcceptedTopology accepted =
                 new AcceptedTopology(Optional.of(config.replica().directory()));
@@ -78,7 +77,7 @@ public final class ControllerNode implements AutoCloseable {
         foresight = new Foresight(
                 server.controller().ledger().runs(),
                 config.jobs().nights(),
-                jobRules,
+                () -> jobs.get().rules(),
                 System::currentTimeMillis,
                 Foresight.Learning.APART_FROM_PLANNING);
         watch = new Watch(
@@ -104,7 +103,7 @@ public final class ControllerNode implements AutoCloseable {
         server.start(log, failure::complete);
         topologyWatch.ifPresent(file -> file.start(follow));
         registrar.start(new RosterReplica(server.controller(), log), follow);
-        jobWatch = new JobWatch(config.jobs(), foresight, new RunLogWriter(server.controller(), log), status);
+        jobWatch = new JobWatch(jobs, foresight, new RunLogWriter(server.controller(), log), status);
         registerGauges();
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)

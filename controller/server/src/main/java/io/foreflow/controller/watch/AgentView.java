@@ -10,6 +10,7 @@ import java.util.List;
  * One agent, as it last described itself. Counts are since it started.
  *
  * @param mode empty if this leader has had no report from it
+ * @param trial the only applications that the mode applies to, or empty for all
  * @param problem why its {@code /health} fails, or empty
  * @param certificateExpiry in seconds since 1970, or 0 without TLS
  * @param holdLongestS the longest that a request has been held in about the last minute
@@ -22,6 +23,7 @@ public record AgentView(
         int rack,
         boolean connected,
         String mode,
+        List<String> trial,
         String version,
         String problem,
         long certificateExpiry,
@@ -63,6 +65,7 @@ public record AgentView(
                 host.rack(),
                 connected,
                 report.getMode(),
+                List.copyOf(report.getTrialList()),
                 report.getVersion(),
                 connected ? report.getProblem() : "",
                 report.getCertificateExpiry(),

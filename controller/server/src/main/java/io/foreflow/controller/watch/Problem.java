@@ -69,6 +69,11 @@ public record Problem(boolean serious, String text) {
                         .equals(mode)));
             }
         }
+        add(
+                found,
+                false,
+                "In a trial, which leaves all other applications unmanaged",
+                names(connected, agent -> !agent.trial().isEmpty()));
         Map<String, Long> versions = count(connected, AgentView::version);
         if (versions.size() > 1) {
             add(

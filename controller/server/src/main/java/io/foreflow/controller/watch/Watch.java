@@ -11,6 +11,7 @@ import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.jobs.Savings;
 import io.foreflow.wire.AgentReport;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -151,6 +152,10 @@ public final class Watch implements AutoCloseable {
         view.ifPresent(plan -> {
             links.take(plan, nowMillis);
             stories.take(plan, nowMillis);
+            BitSet connected = new BitSet();
+            topology.serving().forEach(connected::set);
+            plan.absentHosts().forEach(connected::clear);
+            savings.setConnected(connected::get, nowMillis);
         });
     }
 

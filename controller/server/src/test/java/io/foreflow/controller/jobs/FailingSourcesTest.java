@@ -91,6 +91,25 @@ class FailingSourcesTest {
         assertFails(urlOf(YARN), cause, detail);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /endless/json/    | {"activeapps": [ | {"name": "%s"}, | too long
+            /endless/json/    | <html>           | %s              | not whole JSON
+            /endless/runs.txt | runs {           | %s              | not a saved
+            """)
+    void anEndlessAnswerIsRefusedBeforeItFillsTheHeap(String path, String start, String repeated, String detail) {
+        byte[] piece = repeated.formatted("x".repeat(10_000)).getBytes(UTF_8);
+        manager.createContext("/endless", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(start.getBytes(UTF_8));
+            while (true) {
+                exchange.getResponseBody().write(piece);
+            }
+        });
+
+        assertFails(urlOf(path), Cause.FORMAT, detail);
+    }
+
     @Test
     void aStandbysRedirectIsFollowed() throws IOException {
         answers = uri -> uri.startsWith(YARN)
@@ -208,7 +227,7 @@ class FailingSourcesTest {
         JobSource source = Sources.at(url);
         try {
             if (source.isSaved()) {
-                source.saved();
+                source.saved(true);
             } else {
                 source.list(0, soFar -> {});
             }

@@ -2,6 +2,7 @@ package io.foreflow.controller.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
@@ -17,12 +18,14 @@ import io.foreflow.controller.raft.NotLeaderException;
 import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -70,6 +73,79 @@ class FollowingSourcesTest {
                 watch.close();
             }
         }
+    }
+
+    @Test
+    void aSavedLogThatIsAddedToTheSourcesComesBackWithNoRestart(@TempDir Path directory) throws IOException {
+        Path saved = Files.writeString(
+                directory.resolve("runs.txt"), "\uFEFFruns { id: 'a' start_millis: 1 end_millis: 2 }");
+        List<String> sources = new CopyOnWriteArrayList<>(
+                List.of(directory.resolve("mistyped.txt").toUri().toString()));
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
+
+        try (StatusServer status = new StatusServer();
+                JobWatch watch = new JobWatch(Sources.settings(sources), foresight, new Leading(), status)) {
+            await().atMost(Duration.ofMinutes(1)).until(() -> !watch.failures().isEmpty());
+            sources.set(0, saved.toUri().toString());
+
+            await().atMost(Duration.ofMinutes(1)).until(foresight::knowsJobs);
+            await().atMost(Duration.ofMinutes(1)).until(() -> watch.failures().isEmpty());
+            assertThat(status.metrics().getMeters())
+                    .noneMatch(meter -> meter.getId().toString().contains("mistyped"));
+        }
+    }
+
+    @Test
+    void aSavedLogIsParsedAgainOnlyWhenItChangesAndItsOrdersStillHold(@TempDir Path directory) throws IOException {
+        String text = "runs { id: 'a' start_millis: 1 end_millis: 2 } forgettings { pattern: 'old' until_millis: 2 }";
+        Path saved = Files.writeString(directory.resolve("runs.txt"), text);
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
+
+        try (StatusServer status = new StatusServer();
+                JobWatch watch = new JobWatch(
+                        Sources.settings(List.of(saved.toUri().toString())), foresight, new Leading(), status)) {
+            await().atMost(Duration.ofMinutes(1)).until(foresight::knowsJobs);
+            // Only parsing could tell this one from the first.
+            Path twin = Files.writeString(directory.resolve("twin"), text.replace("'a'", "'b'"));
+            Files.move(
+                    Files.setLastModifiedTime(twin, Files.getLastModifiedTime(saved)),
+                    saved,
+                    StandardCopyOption.ATOMIC_MOVE);
+            JobRun old = JobRun.newBuilder().setId("old").setEndMillis(1).build();
+            log.apply(RunLogChange.newBuilder().addRuns(old).build());
+            await().atMost(Duration.ofMinutes(1)).until(() -> !log.runs().contains(old));
+
+            Files.move(
+                    Files.writeString(twin, text.replace("'a'", "'changed'")), saved, StandardCopyOption.ATOMIC_MOVE);
+
+            await().atMost(Duration.ofMinutes(1)).until(() -> log.runs().size() > 1);
+            assertThat(log.runs()).extracting(JobRun::getId).containsExactly("a", "changed");
+            assertThat(watch.failures()).isEmpty();
+        }
+    }
+
+    @Test
+    void aLargeLogIsSavedAndReadInPieces(@TempDir Path directory) throws IOException {
+        RunLogChange.Builder large = RunLogChange.newBuilder().setLongPeriodMillis(48 * HOUR_MILLIS);
+        large.addForgettingsBuilder().setPattern("old");
+        for (int run = 1; run <= 5001; run++) {
+            large.addRunsBuilder()
+                    .setId("app-" + run)
+                    .setName("été")
+                    .setStartMillis(run)
+                    .setEndMillis(run + 1);
+        }
+        log.apply(large.build());
+
+        String text = ask(new Leading(), "/api/runs.txt", directory).body();
+
+        assertThat(SavedRuns.print(log.snapshot()).more())
+                .isNotEmpty()
+                .allMatch(piece -> piece.length() < text.length() / 100);
+        assertThat(SavedRuns.read(new ByteArrayInputStream(text.getBytes(UTF_8))))
+                .isEqualTo(large.build());
+        assertThatThrownBy(() -> SavedRuns.read(new ByteArrayInputStream((text + "typo: 1").getBytes(UTF_8))))
+                .hasMessageContaining("(" + (text.lines().count() + 1) + ":");
     }
 
     @Test

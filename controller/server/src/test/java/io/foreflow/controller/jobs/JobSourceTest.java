@@ -102,14 +102,15 @@ class JobSourceTest {
                 """;
         for (String lineEnd : List.of("\n", "\r\n")) {
             Files.writeString(file, saved.replace("\n", lineEnd));
-            assertThat(source.saved().getRunsList())
+            assertThat(source.saved(true).orElseThrow().getRunsList())
                     .extracting(JobRun::getId, JobRun::getFailureReported)
                     .containsExactly(tuple("a", true), tuple("9: 1", false));
-            assertThat(source.saved().getForgettings(0).getPattern()).isEqualTo("b");
+            assertThat(source.saved(true).orElseThrow().getForgettings(0).getPattern())
+                    .isEqualTo("b");
         }
 
         Files.writeString(file, saved.replace("failed", "fialed"));
-        assertThatThrownBy(source::saved).hasMessageContaining("fialed");
+        assertThatThrownBy(() -> source.saved(true)).hasMessageContaining("fialed");
     }
 
     @Test
@@ -135,7 +136,7 @@ class JobSourceTest {
         log.addForgettingsBuilder().setPattern("b").setUnknownFields(UnknownFieldSet.parseFrom(unknownFields));
         Path file = Files.writeString(
                 directory.resolve("runs.txt"), TextFormat.printer().printToString(log));
-        return Sources.at(file.toUri().toString()).saved().getForgettings(0);
+        return Sources.at(file.toUri().toString()).saved(true).orElseThrow().getForgettings(0);
     }
 
     @Test
@@ -161,6 +162,16 @@ class JobSourceTest {
                 """))
                 .extracting(JobRun::getName)
                 .containsExactly("arrow-spark [sales/load]", "arrow-spark [été/a:b ]", "arrow-spark");
+    }
+
+    /** An application reports its own final status, and YARN may fail or kill it after that, or without one. */
+    @Test
+    void aJobThatYarnFailedOrKilledHasFailedWhateverItSaidOfItself() throws IOException {
+        assertThat(parse("""
+                {"apps": {"app": [
+                  {"state": "FAILED", "finalStatus": "UNDEFINED"}, {"state": "KILLED", "finalStatus": "SUCCEEDED"},
+                  {"state": "FINISHED", "finalStatus": "FAILED"}, {"state": "FINISHED", "finalStatus": "SUCCEEDED"}]}}
+                """)).extracting(JobRun::getFailed).containsExactly(true, true, true, false);
     }
 
     @Test

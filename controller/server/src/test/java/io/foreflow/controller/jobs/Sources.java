@@ -3,6 +3,7 @@ package io.foreflow.controller.jobs;
 import io.foreflow.controller.planner.jobs.Nights;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Job sources that need no credentials. */
 final class Sources {
@@ -14,7 +15,10 @@ final class Sources {
         return new JobSource(url, new SourceReader(Optional.empty(), Optional.empty()), TAGS);
     }
 
-    static JobSettings settings(List<String> urls) {
-        return new JobSettings(urls, Nights.DAYS, TAGS, Optional.empty(), Optional.empty());
+    static Supplier<JobSetup> settings(List<String> urls) {
+        return () -> new JobSetup(
+                new JobSettings(List.copyOf(urls), Nights.DAYS, TAGS, Optional.empty(), Optional.empty()),
+                List.of(),
+                Optional.empty());
     }
 }

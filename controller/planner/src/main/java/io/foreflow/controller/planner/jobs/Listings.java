@@ -132,7 +132,7 @@ final class Listings {
         runs.forEach(run -> distinct.put(Map.entry(run.getId(), run.getStartMillis()), run));
         List<JobRun> unknown = distinct.values().stream()
                 .filter(run ->
-                        log.holds(run) ? log.lacksEndOf(run) || log.lacksShufflesOf(run) : !isForgotten(run, tonight))
+                        log.holds(run) ? log.lacksEndOf(run) || log.lacksMeasuresOf(run) : !isForgotten(run, tonight))
                 .toList();
         if (unknown.isEmpty()) {
             return Optional.empty();
@@ -146,7 +146,7 @@ final class Listings {
                 nowMillis);
         int bytes = 0;
         for (Iterator<JobRun> each = unknown.iterator(); each.hasNext() && bytes < CHANGE_MAX_BYTES; ) {
-            JobRun run = each.next();
+            JobRun run = log.withHeldMeasures(each.next());
             if (run.getStartMillis() >= change.getKeepFromMillis()) {
                 JobRun whole = run.getShufflesCount() > 0 ? run : withShuffles.apply(run);
                 change.addRuns(whole);

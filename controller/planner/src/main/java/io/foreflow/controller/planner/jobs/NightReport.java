@@ -59,17 +59,22 @@ public record NightReport(
      * What agents estimate to have saved while a night's jobs ran.
      *
      * @param unwatchedJobs those that have ended, and that no one leader watched from their start
+     * @param unmanagedJobs those that were watched, and for which no agent was active
      * @param unmanaged no agent was active during any job that was watched
      */
-    public record Saved(Savings.Figure time, long watchedJobs, long unwatchedJobs, boolean unmanaged) {
+    public record Saved(
+            Savings.Figure time, long watchedJobs, long unwatchedJobs, long unmanagedJobs, boolean unmanaged) {
         static Saved of(List<JobRun> batch) {
             List<JobRun> watched = batch.stream().filter(Savings::isKnownOf).toList();
+            long unmanagedJobs = watched.stream()
+                    .filter(run -> run.getSaving().getUnmanaged())
+                    .count();
             return new Saved(
                     Savings.during(batch),
                     watched.size(),
                     batch.stream().filter(run -> run.getEndMillis() != 0).count() - watched.size(),
-                    !watched.isEmpty()
-                            && watched.stream().allMatch(run -> run.getSaving().getUnmanaged()));
+                    unmanagedJobs,
+                    !watched.isEmpty() && unmanagedJobs == watched.size());
         }
     }
 

@@ -120,14 +120,31 @@ public final class RunLog {
         return held != null && !isSettled(held) && held.getEndMillis() != run.getEndMillis();
     }
 
-    /** Whether it holds the run with the same outcome, but only as a resource manager lists it. */
-    synchronized boolean lacksShufflesOf(JobRun run) {
-        JobRun held = runs.get(run);
-        return held != null
-                && held.getShufflesCount() == 0
-                && run.getShufflesCount() > 0
-                && held.getEndMillis() == run.getEndMillis()
-                && held.getFailed() == run.getFailed();
+    /** Whether it holds the run with the same outcome, but without something that was measured of it. */
+    synchronized boolean lacksMeasuresOf(JobRun run) {
+        return withSameOutcome(run)
+                .filter(held -> (held.getShufflesCount() == 0 && run.getShufflesCount() > 0)
+                        || (!held.hasSaving() && run.hasSaving()))
+                .isPresent();
+    }
+
+    /** The run with all that is held of it, so that storing it loses nothing. */
+    synchronized JobRun withHeldMeasures(JobRun run) {
+        JobRun.Builder whole = run.toBuilder();
+        withSameOutcome(run).ifPresent(held -> {
+            if (held.getShufflesCount() > 0) {
+                whole.clearShuffles().addAllShuffles(held.getShufflesList());
+            }
+            if (held.hasSaving()) {
+                whole.setSaving(held.getSaving());
+            }
+        });
+        return whole.build();
+    }
+
+    private Optional<JobRun> withSameOutcome(JobRun run) {
+        return Optional.ofNullable(runs.get(run))
+                .filter(held -> held.getEndMillis() == run.getEndMillis() && held.getFailed() == run.getFailed());
     }
 
     /** Whether it has ended for certain. A failure that no source has reported was assumed, and may be undone. */

@@ -3,12 +3,12 @@ package io.foreflow.controller.planner.jobs;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.Saving;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -38,9 +38,9 @@ public final class Savings {
     private final Nights nights;
     private final Map<Integer, Heard> byHost = new HashMap<>();
     private final NavigableMap<Long, Double> sumBySecond = new TreeMap<>();
-    private final BitSet activeHosts = new BitSet();
+    private Management management = new Management();
     private long sinceMillis;
-    private long activeMillis;
+
     private long countedSecond;
     private long hostsAtWork;
     private double sum;
@@ -54,7 +54,7 @@ public final class Savings {
     synchronized void beginTerm(long nowMillis) {
         sinceMillis = nowMillis;
         byHost.clear();
-        activeHosts.clear();
+        management = new Management();
         hostsAtWork = 0;
         sumBySecond.clear();
         sum = 0;
@@ -62,8 +62,7 @@ public final class Savings {
 
     public synchronized void take(int host, AgentReport report, long nowMillis) {
         Heard before = byHost.put(host, new Heard(report.getIncarnation(), report.getSavedSeconds(), nowMillis));
-        activeMillis = activeHosts.isEmpty() ? activeMillis : nowMillis;
-        activeHosts.set(host, report.getMode().equals("active"));
+        management.take(host, report, nowMillis);
         if (countedSecond != nowMillis / 1000) {
             countedSecond = nowMillis / 1000;
             hostsAtWork = byHost.values().stream()
@@ -83,6 +82,11 @@ public final class Savings {
         }
     }
 
+    /** Call it about once a second. The answers of {@code hosts} must not change. */
+    public synchronized void setConnected(IntPredicate hosts, long nowMillis) {
+        management.setConnected(hosts, nowMillis);
+    }
+
     /** Since tonight began, or since this leader did if that was later. */
     public synchronized Figure tonight(long nowMillis) {
         return Figure.of(sum - sumAt(nights.millisAt(nights.numberAt(nowMillis), 0)));
@@ -90,7 +94,10 @@ public final class Savings {
 
     /** The run with its saving, if it ended while this leader heard from agents. */
     synchronized JobRun completed(JobRun run) {
-        if (run.getEndMillis() < sinceMillis || run.getEndMillis() == 0 || byHost.isEmpty() || run.hasSaving()) {
+        if (run.getEndMillis() < sinceMillis
+                || run.getEndMillis() == 0
+                || !management.hearsAgents()
+                || run.hasSaving()) {
             return run;
         }
         return run.toBuilder()
@@ -98,7 +105,7 @@ public final class Savings {
                         .setSinceMillis(sinceMillis)
                         .setAtStartSeconds(sumAt(run.getStartMillis()))
                         .setAtEndSeconds(sumAt(run.getEndMillis()))
-                        .setUnmanaged(activeHosts.isEmpty() && activeMillis < run.getStartMillis()))
+                        .setUnmanaged(!management.hasManaged(run)))
                 .build();
     }
 

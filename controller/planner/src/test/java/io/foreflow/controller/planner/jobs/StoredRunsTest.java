@@ -7,6 +7,7 @@ import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
+import io.foreflow.wire.Saving;
 import io.foreflow.wire.ShuffleStep;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -295,6 +296,26 @@ class StoredRunsTest {
 
         assertThat(log.runs()).containsExactly(timed, succeeded);
         assertThat(foresight.newsInSaved(saved)).isEmpty();
+    }
+
+    @Test
+    void aSavedLogAddsWhatWasMeasuredAndTakesNothingAway() {
+        Saving saving = Saving.newBuilder().setUnmanaged(true).build();
+        ShuffleStep step = ShuffleStep.newBuilder().setBytes(1000).build();
+        JobRun bare = add("clicks", TONIGHT);
+        JobRun weighed = bare.toBuilder().setSaving(saving).build();
+        RunLogChange withSaving = RunLogChange.newBuilder().addRuns(weighed).build();
+        assertThat(restored(withSaving)).containsExactly(weighed);
+
+        foresight
+                .newsInSaved(RunLogChange.newBuilder()
+                        .addRuns(bare.toBuilder().addShuffles(step))
+                        .build())
+                .ifPresent(log::apply);
+
+        assertThat(log.runs())
+                .containsExactly(weighed.toBuilder().addShuffles(step).build());
+        assertThat(foresight.newsInSaved(withSaving)).isEmpty();
     }
 
     @ParameterizedTest

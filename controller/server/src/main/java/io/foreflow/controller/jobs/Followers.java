@@ -1,0 +1,115 @@
+package io.foreflow.controller.jobs;
+
+import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.wire.JobRun;
+import io.foreflow.wire.RunLogChange;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+
+/** Follows the sources that one version of the settings names, each on a thread of its own. */
+final class Followers implements AutoCloseable {
+    /** Where news of jobs goes. */
+    interface Store {
+        /** Stores news until there is none. Returns false if this replica has ceased to lead. */
+        boolean commitAll(Supplier<Optional<RunLogChange>> news);
+    }
+
+    final JobSettings settings;
+    private final Foresight foresight;
+    private final BooleanSupplier leads;
+    private final Store store;
+    private final SourceHealth health;
+    private final ScheduledExecutorService threads;
+
+    Followers(JobSettings settings, Foresight foresight, BooleanSupplier leads, Store store, MeterRegistry metrics) {
+        this.settings = settings;
+        this.foresight = foresight;
+        this.leads = leads;
+        this.store = store;
+        health = new SourceHealth(settings.sources(), System::currentTimeMillis, metrics);
+        threads = Executors.newScheduledThreadPool(
+                settings.sources().size(), new DefaultThreadFactory("job-sources", true));
+        SourceReader reader = new SourceReader(settings.kerberos(), settings.kubernetes());
+        for (String url : settings.sources()) {
+            JobSource source = new JobSource(url, reader, settings.tags());
+            Pace.repeat(threads, Foresight.LISTING_PERIOD, source.isSaved(), new Follower(source)::poll);
+        }
+    }
+
+    List<SourceFailure> failures() {
+        return health.failures();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        health.removeGauges();
+    }
+
+    private boolean storeListed(List<JobRun> listed) {
+        return store.commitAll(() -> foresight.newsIn(listed));
+    }
+
+    private final class Follower {
+        private final JobSource source;
+
+        /** The latest end that has been stored of this source, by its own clock. */
+        private long endedMillis;
+
+        /** Of a saved log whose runs have been stored. Another source may yet list a run that they cover. */
+        private Optional<RunLogChange> ordersToForget = Optional.empty();
+
+        Follower(JobSource source) {
+            this.source = source;
+        }
+
+        void poll() {
+            if (!leads.getAsBoolean()) {
+                endedMillis = 0;
+                ordersToForget = Optional.empty();
+                health.forget(source);
+                return;
+            }
+            health.asking(source);
+            try {
+                if (source.isSaved()) {
+                    restore();
+                } else {
+                    list();
+                }
+                health.answered(source);
+            } catch (IOException | RuntimeException e) {
+                LoggerFactory.getLogger(Followers.class).debug("A job source failed", e);
+                health.failed(source, e);
+            }
+        }
+
+        private void restore() throws IOException {
+            RunLogChange saved = source.saved(ordersToForget.isEmpty())
+                    .or(() -> ordersToForget)
+                    .orElseThrow();
+            ordersToForget = Optional.empty();
+            if (store.commitAll(() -> foresight.newsInSaved(saved))) {
+                ordersToForget = Optional.of(saved.toBuilder().clearRuns().build());
+            }
+        }
+
+        private void list() throws IOException {
+            List<JobRun> listed = source.list(endedMillis, Followers.this::storeListed);
+            if (storeListed(listed)) {
+                // One end that is dated far ahead must not hide those to come.
+                endedMillis = Math.min(
+                        System.currentTimeMillis(),
+                        listed.stream().mapToLong(JobRun::getEndMillis).reduce(endedMillis, Math::max));
+            }
+        }
+    }
+}
