@@ -65,7 +65,8 @@ final class SpillIndex {
                 long start = window.getLong();
                 window.getLong();
                 long length = window.getLong();
-                if (start != offset || length < 0) {
+                // Tez's unsorted writer leaves an empty partition's record as zeros.
+                if (length < 0 || (length > 0 && start != offset)) {
                     throw new IOException("the partitions do not follow one another");
                 }
                 offset += length;

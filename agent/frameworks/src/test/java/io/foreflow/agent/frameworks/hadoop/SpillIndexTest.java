@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -28,6 +29,15 @@ public class SpillIndexTest {
 
         index[random.nextInt(index.length)] ^= (byte) (1 << random.nextInt(8));
         assertThat(read(index, 1 + random.nextInt(100))).isEmpty();
+    }
+
+    @Example
+    void takesTheZerosThatTezLeavesForAnEmptyPartition() throws IOException {
+        ByteBuffer index = ByteBuffer.wrap(index(10, 0, 30, 0)).putLong(24, 0).putLong(72, 0);
+
+        Offsets offsets = read(withChecksum(index.position(96)), 4).orElseThrow();
+
+        assertThat(IntStream.rangeClosed(0, 4).mapToLong(offsets::offsetOf)).containsExactly(0L, 10L, 10L, 40L, 40L);
     }
 
     @Example
@@ -51,6 +61,10 @@ public class SpillIndexTest {
             index.putLong(offset).putLong(3 * length).putLong(length);
             offset += length;
         }
+        return withChecksum(index);
+    }
+
+    private static byte[] withChecksum(ByteBuffer index) {
         CRC32 checksum = new CRC32();
         checksum.update(index.array(), 0, index.position());
         return index.putLong(checksum.getValue()).array();
