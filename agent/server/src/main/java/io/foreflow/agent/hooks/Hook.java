@@ -48,6 +48,7 @@ final class Hook implements HookListener {
         final Client client;
         final long heapBytes;
         int users = 1;
+        boolean wasLookedFor;
 
         Stream(ServedStream served, Client client, long heapBytes) {
             this.served = served;
@@ -74,6 +75,7 @@ final class Hook implements HookListener {
 
     private final DataNode dataNode;
     private final Recovery recovery;
+    private final FileWaits fileWaits;
 
     private final Set<Calls> served = new HashSet<>();
     private final Long2ObjectMap<Client> clients = new Long2ObjectOpenHashMap<>();
@@ -99,6 +101,7 @@ final class Hook implements HookListener {
         this.guest = trusted ? OptionalInt.empty() : OptionalInt.of(uid);
         // A part, since all of it is given back when the hook leaves, and a DataNode's loads may outlast that.
         this.memory = memory.part(Long.MAX_VALUE);
+        this.fileWaits = new FileWaits(hooks.timers);
         this.recovery = new Recovery(session, hooks.timers, this.memory, guest);
     }
 
@@ -213,6 +216,9 @@ final class Hook implements HookListener {
         } else {
             stream.users++;
             opening.resolve(blocks -> recovery.afterwards(blocks, () -> resolved(stream, opening, blocks)));
+            if (!stream.wasLookedFor) {
+                fileWaits.bound(opening, () -> stream.wasLookedFor, () -> decide(stream));
+            }
         }
     }
 
@@ -319,6 +325,8 @@ final class Hook implements HookListener {
             return;
         }
         session.readClock();
+        stream.wasLookedFor = true;
+        fileWaits.looked(opening, !blocks.isEmpty());
         if (blocks.isEmpty() && stream.users > 1) {
             // Lookups time out on a disk that thrashes, as after a restart, and only reading ahead ends that.
             hooks.timers.after(RETRY_NANOS, () -> opening.recall(found -> resolved(stream, opening, found)));
@@ -328,6 +336,10 @@ final class Hook implements HookListener {
         if (!blocks.isEmpty()) {
             stream.served.label(blocks);
         }
+        decide(stream);
+    }
+
+    private void decide(Stream stream) {
         decided.add(stream.served);
         if (!inBatch) {
             batchEnded();

@@ -19,7 +19,7 @@ import java.util.Set;
  * The newest calls go first, one at a time: the first few bring their files into the catalogue, and the rest cost no lookup.
  */
 final class Recovery {
-    /** The hook's open streams wait for no longer. */
+    /** The hook's open streams go unscheduled for no longer. */
     static final long WAIT_MAX_NANOS = 1_000_000_000;
 
     private static final int BLOCKS_PER_TURN = 5000;
@@ -27,15 +27,13 @@ final class Recovery {
 
     private record Sent(Calls calls, byte[] call, int chunks) {}
 
-    private record Files(long shuffle, String writer) {}
-
     private final Session session;
     private final Timers timers;
     private final Allowance memory;
     private final OptionalInt owner;
     private final Deque<Sent> untold = new ArrayDeque<>();
     /** Most old calls name shuffles that have been deleted, and each look for those visits every disk. */
-    private final Set<Files> missing = new HashSet<>();
+    private final Set<WritersFiles> missing = new HashSet<>();
 
     private final Gaps gaps = new Gaps();
     private final List<Runnable> waiting = new ArrayList<>();
@@ -92,7 +90,7 @@ final class Recovery {
             int chunks = sent.chunks;
             Calls.Opening opening = sent.calls.opening(sent.call, owner).orElse(null);
             turnBlocks += opening == null ? 1 : opening.blocks();
-            Files files = opening == null ? null : new Files(opening.shuffle().key(), opening.writer());
+            WritersFiles files = opening == null ? null : WritersFiles.of(opening);
             if (opening != null && chunks > 0 && chunks <= opening.blocks() && !missing.contains(files)) {
                 opening.recall(blocks -> {
                     if (blocks.isEmpty()) {

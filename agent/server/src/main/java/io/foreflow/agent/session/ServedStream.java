@@ -31,6 +31,7 @@ public final class ServedStream {
     private int answered;
     private boolean inLine;
     private boolean ended;
+    private boolean freed;
 
     /** Empty until its files have been found. */
     private List<Block> blocks = List.of();
@@ -79,7 +80,9 @@ public final class ServedStream {
 
     /** Releases the whole of it, unless the scheduler follows its chunks or it is over. */
     public void freeIfUnheld() {
-        if (!ended && fetches.length == 0) {
+        if (!ended && !freed && fetches.length == 0) {
+            freed = true;
+            noteGone(asked - 1);
             orders.release(number, Orders.ALL);
         }
     }
@@ -96,7 +99,7 @@ public final class ServedStream {
         if (held && !session.isActive()) {
             release(chunk);
         }
-        return held || passed(chunk);
+        return (held && !freed) || passed(chunk);
     }
 
     /** The hook has let this chunk's request go, and so those before it. */

@@ -20,6 +20,28 @@ class HooksTest {
     private final Server server = host.service();
 
     @Test
+    void aLongLookForFilesHoldsOneRequestBrieflyAndThoseAfterItNotAtAll() {
+        host.calls.slow = true;
+        server.fetch(1, "app", 2);
+        host.timers.passMillis(200);
+
+        assertThat(server.isFree(1)).isTrue();
+        assertThat(server.fetch(2, "app", 1).isFree(2)).isTrue();
+
+        host.calls.finishLookups();
+        assertThat(host.fetches).hasSize(3);
+        assertThat(session.heldRequests()).as("since the server has them").isZero();
+    }
+
+    @Test
+    void noRequestWaitsForFilesThatWereNotFoundBefore() {
+        server.fetch(1, "deleted", 1);
+        host.calls.slow = true;
+
+        assertThat(server.fetch(2, "deleted", 1).isFree(2)).isTrue();
+    }
+
+    @Test
     void requestsWaitForTheDisk() {
         server.fetch(1, "app", 1).fetch(2, "app", 1).fetch(3, "app", 1);
         assertThat(server.released(2)).isOne();

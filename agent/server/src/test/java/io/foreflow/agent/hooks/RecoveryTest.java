@@ -67,15 +67,18 @@ class RecoveryTest {
     }
 
     @Test
-    void aSlowDiskDelaysNewRequestsOnlyForASecond() {
+    void aSlowDiskHoldsNewRequestsBrieflyAndLeavesThemUnscheduledOnlyForASecond() {
         server.agent.sentEarlier("toy", 1000, 1, call("old", 0, 1));
         host.calls.slow = true;
         server.replayed();
         host.calls.slow = false;
         assertThat(server.fetch(1, "app", 1).released(1)).isZero();
 
-        host.timers.passMillis(Recovery.WAIT_MAX_NANOS / 1_000_000);
-        assertThat(server.released(1)).isOne();
+        host.timers.passMillis(200);
+        assertThat(server.isFree(1)).isTrue();
+
+        host.timers.passMillis(Recovery.WAIT_MAX_NANOS / 1_000_000 - 200);
+        assertThat(host.disk().streams()).isOne();
     }
 
     @Test
