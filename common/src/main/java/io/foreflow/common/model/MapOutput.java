@@ -37,6 +37,11 @@ public interface MapOutput {
         return true;
     }
 
+    /** Whether reducers get its blocks from merged copies, so that only those that they ask for will be read here. */
+    default boolean isReadFromCopies() {
+        return false;
+    }
+
     /** Whether a second or more passes between the first sign of a reducer and its first fetch. */
     default boolean hasSlowStartingReducers() {
         return false;

@@ -6,6 +6,7 @@ public enum Limit {
     DIRECTORIES("map outputs and logs in its further directories are not seen as they are written"),
     FILES("its further map outputs and logs are not seen as they are written"),
     EXECUTORS("the map outputs of one of its executors are forgotten until they are fetched"),
+    LOG_TEXT("its further lists of directories, and what its further logs say of tasks, are not kept"),
     PARTITIONS("its widest map outputs go unmanaged"),
     PROFILES("what its adaptive tasks will read is not predicted from their logs"),
     TASK_FILES("its further temporary files are left to the kernel");

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,21 +42,28 @@ public final class LogTailer implements TreeWatcher.Listener {
 
     private static final int BUFFER_BYTES = 16 * 1024;
     private static final int GONE_MAX = 256;
+    private static final int GONE_BYTES_MAX = 16 * 1024;
     private static final int SIBLINGS_MAX = 256;
 
     /** Hears one log, on the watcher's thread. */
     public interface Reader {
         /** A line is old if it was written before the watch began. Of those, only the first in each log are read. */
         void line(String text, boolean old);
+
+        /** About how much of the heap it keeps of those lines. A new reader takes the place of one that finds no room. */
+        default int keptBytes() {
+            return 0;
+        }
     }
 
     private static final class Tail {
-        final Reader reader;
-        final ByteArrayOutputStream line = new ByteArrayOutputStream(0);
+        Reader reader;
+        ByteArrayOutputStream line = new ByteArrayOutputStream(0);
         /** The file's device and inode. */
         final Optional<Object> key;
 
         long position;
+        int chargedBytes;
 
         Tail(Path file, Reader reader) {
             this.key = keyOf(file);
@@ -85,7 +93,12 @@ public final class LogTailer implements TreeWatcher.Listener {
 
         void jumpTo(long newPosition) {
             position = newPosition;
-            line.reset();
+            dropLine();
+        }
+
+        /** And its buffer, which is as long as the longest line has been. */
+        void dropLine() {
+            line = new ByteArrayOutputStream(0);
         }
 
         private void append(byte[] buffer, int start, int end) {
@@ -93,6 +106,7 @@ public final class LogTailer implements TreeWatcher.Listener {
         }
     }
 
+    private final Quota quota;
     private final String fileName;
     private final boolean isOfTasks;
     private final Predicate<Path> isForeign;
@@ -104,11 +118,17 @@ public final class LogTailer implements TreeWatcher.Listener {
     private final byte[] buffer = new byte[BUFFER_BYTES];
 
     /** It serves one watcher, which must follow all writes. It passes over the root's entries that are foreign. */
-    public LogTailer(String fileName, Predicate<Path> isForeign, Function<Path, Reader> readers) {
-        this(fileName, false, isForeign, readers);
+    public LogTailer(Quota quota, String fileName, Predicate<Path> isForeign, Function<Path, Reader> readers) {
+        this(quota, fileName, false, isForeign, readers);
     }
 
-    private LogTailer(String fileName, boolean isOfTasks, Predicate<Path> isForeign, Function<Path, Reader> readers) {
+    private LogTailer(
+            Quota quota,
+            String fileName,
+            boolean isOfTasks,
+            Predicate<Path> isForeign,
+            Function<Path, Reader> readers) {
+        this.quota = quota;
         this.fileName = fileName;
         this.isOfTasks = isOfTasks;
         this.isForeign = isForeign;
@@ -116,8 +136,8 @@ public final class LogTailer implements TreeWatcher.Listener {
     }
 
     /** For containers that begin a log for each task. There may be thousands of old ones, so no old line is read. */
-    public static LogTailer ofTasks(String prefix, Function<Path, Reader> readers) {
-        return new LogTailer(prefix, true, directory -> false, readers);
+    public static LogTailer ofTasks(Quota quota, String prefix, Function<Path, Reader> readers) {
+        return new LogTailer(quota, prefix, true, directory -> false, readers);
     }
 
     /** The application that a log belongs to. */
@@ -129,10 +149,14 @@ public final class LogTailer implements TreeWatcher.Listener {
         return log.getName(log.getNameCount() - 2).toString();
     }
 
-    /** Reads a log's first lines, on the caller's thread. */
-    public static void readHead(Path log, Reader reader) {
+    /** Reads a log's first lines, on the caller's thread, until they are enough. */
+    public static void readHead(Path log, Reader reader, BooleanSupplier isEnough) {
         try (RegularFile file = RegularFile.open(log)) {
-            new Tail(log, reader).read(file, HEAD_BYTES, new byte[BUFFER_BYTES], true);
+            Tail head = new Tail(log, reader);
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int end = BUFFER_BYTES; end <= HEAD_BYTES && !isEnough.getAsBoolean(); end += BUFFER_BYTES) {
+                head.read(file, end, buffer, true);
+            }
         } catch (IOException e) {
             LOG.debug("{}", Names.printable(e.toString()));
         }
@@ -181,17 +205,39 @@ public final class LogTailer implements TreeWatcher.Listener {
         Tail tail = new Tail(file, readers.apply(file));
         tails.put(file, tail);
         read(file, tail, old);
+        charge(file, tail);
         return true;
     }
 
     @Override
     public void written(Path file) {
-        read(file, Objects.requireNonNull(tails.get(file)), false);
+        Tail tail = Objects.requireNonNull(tails.get(file));
+        read(file, tail, false);
+        charge(file, tail);
     }
 
     @Override
     public void removed(Path file) {
-        Optional.ofNullable(tails.remove(file)).ifPresent(tail -> gone.put(file, tail));
+        Tail tail = tails.remove(file);
+        if (tail != null) {
+            quota.keepText(applicationOf(file), tail.chargedBytes, 0);
+            if (tail.chargedBytes <= GONE_BYTES_MAX) {
+                gone.put(file, tail);
+            }
+        }
+    }
+
+    private void charge(Path file, Tail tail) {
+        if (tail.line.size() == 0) {
+            tail.dropLine();
+        }
+        int bytes = tail.reader.keptBytes() + (tail.line.size() == 0 ? 0 : LINE_BYTES_MAX);
+        if (!quota.keepText(applicationOf(file), tail.chargedBytes, bytes)) {
+            tail.reader = readers.apply(file);
+            tail.dropLine();
+            bytes = 0;
+        }
+        tail.chargedBytes = bytes;
     }
 
     /** A log is written to under its new name until the next is opened, and a task's end may be among those lines. */

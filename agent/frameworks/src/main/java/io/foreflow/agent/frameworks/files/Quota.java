@@ -11,11 +11,15 @@ public final class Quota {
     /** An output may keep this part of the offsets that its application has left, so precision falls little by little. */
     private static final int OUTPUT_SHARE_DIVISOR = 256;
 
+    /** An executor with twelve disks lists about 4 kB. */
+    private static final long TEXT_BYTES_MAX = 48_000_000;
+
     private static final int KEPT_MIN = 16;
 
     private final LimitsReached limits = new LimitsReached(System::nanoTime);
     private final Shares outputs;
     private final Shares offsets;
+    private final Shares text = new Shares(TEXT_BYTES_MAX, application -> limits.add(application, Limit.LOG_TEXT));
 
     public Quota() {
         this(OUTPUTS_MAX, OFFSETS_MAX);
@@ -28,6 +32,16 @@ public final class Quota {
 
     public LimitsReached limits() {
         return limits;
+    }
+
+    /** Changes what is kept of the application's logs and registrations. A refusal leaves nothing charged. Safe from any thread. */
+    public boolean keepText(String application, int beforeBytes, int nowBytes) {
+        text.give(application, beforeBytes);
+        boolean fits = nowBytes == 0 || text.tryTake(application, nowBytes);
+        if (!fits) {
+            text.ranShort(application);
+        }
+        return fits;
     }
 
     /** Whether the application may have another output. */

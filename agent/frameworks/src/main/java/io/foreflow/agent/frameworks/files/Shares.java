@@ -33,9 +33,13 @@ final class Shares {
         return (HELD_PER_FREE * free - heldBy(application)) / (HELD_PER_FREE + 1);
     }
 
-    synchronized boolean tryTake(String application) {
-        boolean fits = leftFor(application) > 0;
-        give(application, fits ? -1 : 0);
+    boolean tryTake(String application) {
+        return tryTake(application, 1);
+    }
+
+    synchronized boolean tryTake(String application, int count) {
+        boolean fits = leftFor(application) >= count;
+        give(application, fits ? -count : 0);
         return fits;
     }
 

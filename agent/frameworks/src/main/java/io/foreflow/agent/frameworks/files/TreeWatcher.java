@@ -84,10 +84,15 @@ public final class TreeWatcher implements AutoCloseable {
         }
 
         /**
-         * Offers a regular file, which is old if it was there before the watch began. One that is not taken costs no
+         * Offers a regular file, which is old if it was there before its root was watched. One that is not taken costs no
          * memory, and is offered again whenever it is looked at.
          */
         boolean appeared(Path file, boolean old);
+
+        /** Whether a root that appears later may be on a disk that has been mounted, and so hold old files. */
+        default boolean expectsOldFiles() {
+            return false;
+        }
 
         /** A file that was taken may have been written to. */
         default void written(Path file) {}
@@ -95,7 +100,10 @@ public final class TreeWatcher implements AutoCloseable {
         /** The file has gone or been replaced. It need not have been taken. */
         void removed(Path file);
 
-        /** The root is not there. It is waited for until the watch is ended. */
+        /** The root is there, for the first time or again. */
+        default void rootFound() {}
+
+        /** The root is not there, or cannot be looked at. It is waited for until the watch is ended. */
         default void rootMissing() {}
     }
 
@@ -108,7 +116,7 @@ public final class TreeWatcher implements AutoCloseable {
     final Set<WatchedDirectory> polled = new HashSet<>();
     final Rota<WatchedRoot> parked = new Rota<>(PARKED_PER_POLL);
 
-    /** Directories with entries that were passed over for lack of room. */
+    /** Directories with entries that were passed over for lack of room, or after an error. */
     final Rota<WatchedDirectory> cramped = new Rota<>(1);
 
     /** Files that a listener knows of, and that no watch covers. */

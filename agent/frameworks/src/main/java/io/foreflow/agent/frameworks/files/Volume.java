@@ -1,20 +1,26 @@
 package io.foreflow.agent.frameworks.files;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A local directory or a log directory. It has threads of its own, so that its disk's trouble reaches no other. */
 public final class Volume {
     private static final Duration LOG_REVIEW_PERIOD = Duration.ofSeconds(30);
+    private static final ThreadFactory BACKGROUND = new DefaultThreadFactory("file-search", true);
 
     private final Path root;
     private final int number;
     private final Supplier<TreeWatcher> newWatcher;
     private final Handoff toLoop;
-    private final long startedMillis = System.currentTimeMillis();
+    private final long startedNanos = System.nanoTime();
     private final TaskFiles taskFiles = new TaskFiles();
     final Lookups lookups;
     private @Nullable TreeWatcher watcher;
@@ -38,9 +44,22 @@ public final class Volume {
         return number;
     }
 
-    /** Whether the file was written before this agent started. Not for the loop. */
+    /** Whether the file's age is more than the agent's, which no setting of the clock changes. Not for the loop. */
     public boolean isOld(Path file) {
-        return file.toFile().lastModified() < startedMillis;
+        long modifiedMillis = file.toFile().lastModified();
+        // A date in the future is from before the clock was set back.
+        long ageMillis = Math.abs(System.currentTimeMillis() - modifiedMillis);
+        return ageMillis > TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
+    }
+
+    /** Changes when a file system is mounted at the root or above it, or is taken away. Not for the loop. */
+    public Optional<Object> identity() {
+        return Optional.ofNullable(TreeWatcher.attributesOf(root)).map(BasicFileAttributes::fileKey);
+    }
+
+    /** Gives a long read a thread of its own, so that it keeps neither the watcher nor a lookup waiting. */
+    public void inBackground(Runnable read) {
+        BACKGROUND.newThread(read).start();
     }
 
     public TaskFiles taskFiles() {
@@ -55,7 +74,7 @@ public final class Volume {
         return watcher;
     }
 
-    /** For the watcher's thread to call. It waits while the loop is behind. */
+    /** For any thread but the loop's to call. It waits while the loop is behind. */
     public void onLoop(Runnable task) {
         toLoop.execute(task);
     }

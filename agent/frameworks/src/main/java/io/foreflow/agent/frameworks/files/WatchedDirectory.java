@@ -187,7 +187,10 @@ final class WatchedDirectory implements Inotify.Subscriber {
                 }
             }
         } catch (IOException | DirectoryIteratorException e) {
-            LOG.trace("{} cannot be listed, and counts as empty", Names.printable(path.toString()));
+            LOG.trace("{} cannot be listed, and counts as empty until it can", Names.printable(path.toString()));
+            if (subscription != null) {
+                listLater();
+            }
         }
         missing.forEach(this::lose);
     }
@@ -255,6 +258,10 @@ final class WatchedDirectory implements Inotify.Subscriber {
 
     private void passOver(Shares lacking, String whose) {
         lacking.ranShort(whose);
+        listLater();
+    }
+
+    private void listLater() {
         watcher.cramped.add(this, () -> {
             list(true);
             return false;

@@ -50,7 +50,8 @@ final class WatchedRoot {
             listener.rootMissing();
         } else if (directory == null && !isParked) {
             directory = new WatchedDirectory(this, path, List.of(), found);
-            directory.open(old);
+            listener.rootFound();
+            directory.open(old || listener.expectsOldFiles());
         }
     }
 

@@ -86,7 +86,7 @@ public final class HadoopAdapter extends DeployedAdapter {
         Deployment.lookUp(
                 unknown.isEmpty() ? List.of() : deployment.disks(),
                 disk -> LocalDirs.search(disk.root(), unknown).stream()
-                        .flatMap(file -> read(disk, file, false).stream())
+                        .flatMap(file -> read(disk, file, true).stream())
                         .toList(),
                 (disk, files) -> {
                     for (Found found : files) {
@@ -125,7 +125,7 @@ public final class HadoopAdapter extends DeployedAdapter {
     }
 
     /** Not for the loop. Empty until an index is whole. */
-    private Optional<Found> read(Volume disk, LocalDirs.MapFile file, boolean old) {
+    private Optional<Found> read(Volume disk, LocalDirs.MapFile file, boolean mayBeOld) {
         Part.Data place =
                 new Part.Data(disk.number(), Objects.requireNonNull(file.path().getParent()));
         Optional<? extends Part> part = file.kind() == Part.Kind.DATA
@@ -133,7 +133,7 @@ public final class HadoopAdapter extends DeployedAdapter {
                 : SpillIndex.read(
                                 file.path(),
                                 deployment.quota().roomFor(file.map().application()))
-                        .map(offsets -> new Part.Index(offsets, old || disk.isOld(file.path()), place));
+                        .map(offsets -> new Part.Index(offsets, mayBeOld && disk.isOld(file.path()), place));
         return part.map(found -> new Found(file, found));
     }
 
@@ -165,6 +165,11 @@ public final class HadoopAdapter extends DeployedAdapter {
         @Override
         public String applicationAt(List<String> directory) {
             return LocalDirs.applicationAt(directory);
+        }
+
+        @Override
+        public boolean expectsOldFiles() {
+            return true;
         }
 
         @Override

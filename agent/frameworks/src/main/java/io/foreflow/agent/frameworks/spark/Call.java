@@ -35,6 +35,9 @@ sealed interface Call {
         }
     }
 
+    /** The driver ends the merging of a shuffle's pushed blocks, just before its reducers start. */
+    record FinalizeMerge(String application, int shuffle) implements Call {}
+
     /** Tells the external shuffle service where an executor keeps its files. */
     record Register(ExecutorId executor, List<String> directories, int subdirectories) implements Call {}
 }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,9 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
-
-    /** A search visits every disk, so a failed one is not repeated at once. */
-    private static final long SEARCH_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final int AWAITING_SEARCH_MAX = 1024;
     private static final int STORES_MAX = 16_384;
@@ -133,14 +129,20 @@ final class Catalog {
                 .toList()
                 .forEach(this::drop);
         Store store = storeOf(listing.executor());
-        store.listing = listing;
+        boolean isNews = !listing.equals(store.listing);
+        if (!store.keep(listing)) {
+            // Nothing else ends a list whose directories are on none of the disks.
+            bareStores().forEach(this::drop);
+            return;
+        }
         for (Path directory : listing.directories()) {
-            deployment.locate(
-                    directory,
-                    disk -> claim(store, new Holder(directory, disk)),
-                    () -> LOG.warn(
+            deployment.locate(directory, disk -> claim(store, new Holder(directory, disk)), () -> {
+                if (isNews) {
+                    LOG.warn(
                             "{} is on none of framework.disks, so fetches from it pass unmanaged",
-                            Names.printable(directory.toString())));
+                            Names.printable(directory.toString()));
+                }
+            });
         }
     }
 
@@ -196,7 +198,7 @@ final class Catalog {
                 if (listing == null || listing.directoryOf(file).equals(directory)) {
                     reads.computeIfAbsent(disk, key -> new ArrayList<>())
                             .add(() -> Discovery.find(directory, paths, file)
-                                    .flatMap(path -> store.read(disk, path, file)));
+                                    .flatMap(path -> store.read(disk, path, file, true)));
                 }
             });
         }
@@ -209,6 +211,9 @@ final class Catalog {
                     for (Store.Found found : files) {
                         store.add(found);
                         disk.confirm(found.path(), () -> store.remove(found.name()));
+                    }
+                    if (watching && !files.isEmpty()) {
+                        store.watch(this::drop);
                     }
                     call.answerIfKnown();
                 },
@@ -223,7 +228,7 @@ final class Catalog {
     private void search(Pending call, Runnable then) {
         ExecutorId executor = call.open.writer();
         Store store = storeOf(executor);
-        if (System.nanoTime() - store.nextSearchNanos < 0 || store.awaitingSearch.size() == AWAITING_SEARCH_MAX) {
+        if (!store.searchPause.isOver() || store.awaitingSearch.size() == AWAITING_SEARCH_MAX) {
             call.answer();
             return;
         }
@@ -233,14 +238,18 @@ final class Catalog {
         }
         List<ShuffleFile> files = call.missingFrom(store);
         List<Volume> disks = store.listing == null ? deployment.disks() : List.of();
+        // No old log can supersede a list that was heard as it was made.
+        List<Volume> logs =
+                store.listing == null || store.listing.oldContainer().isPresent() ? deployment.logs() : List.of();
+        long begunNanos = System.nanoTime();
         List<Listing> listings = new ArrayList<>();
         Map<ShuffleFile, List<Holder>> holders = new HashMap<>();
         Deployment.<Runnable>lookUp(
-                Stream.concat(deployment.logs().stream(), disks.stream()).toList(),
+                Stream.concat(logs.stream(), disks.stream()).toList(),
                 volume -> {
                     if (!disks.contains(volume)) {
-                        List<Listing> logged = Discovery.logged(layout, volume.root(), executor);
-                        return () -> listings.addAll(logged);
+                        Optional<Listing> logged = Discovery.logged(layout, volume.root(), executor);
+                        return () -> logged.ifPresent(listings::add);
                     }
                     var held = Discovery.holders(layout, volume.root(), disks.size(), executor.application(), files);
                     return () -> held.forEach((file, directories) ->
@@ -250,14 +259,15 @@ final class Catalog {
                 (volume, collect) -> collect.run(),
                 () -> {
                     int directories = store.directories.size();
-                    Runnable next = () -> searched(store, directories, holders);
-                    listings.stream()
-                            .reduce((known, other) -> other.supersedes(known) ? other : known)
+                    Runnable next = () -> searched(store, directories, holders, begunNanos);
+                    // Its own list is tried again too, as a disk may have been mounted since.
+                    Stream.concat(Stream.ofNullable(store.isClosed() ? null : store.listing), listings.stream())
+                            .reduce(Listing::later)
                             .ifPresentOrElse(latest -> logged(latest, next), next);
                 });
     }
 
-    private void searched(Store store, int directories, Map<ShuffleFile, List<Holder>> holders) {
+    private void searched(Store store, int directories, Map<ShuffleFile, List<Holder>> holders, long begunNanos) {
         for (List<Holder> candidates : holders.values()) {
             candidates.removeIf(holder -> stores.values().stream()
                     .anyMatch(other -> other != store && other.directories.containsKey(holder.directory())));
@@ -266,7 +276,7 @@ final class Catalog {
             }
         }
         if (store.directories.size() == directories) {
-            store.nextSearchNanos = System.nanoTime() + SEARCH_PAUSE_NANOS;
+            store.searchPause.beginAfter(begunNanos);
         }
         List<Runnable> waiting = List.copyOf(store.awaitingSearch);
         store.awaitingSearch.clear();
@@ -292,9 +302,7 @@ final class Catalog {
 
     /** A store leaves when its directories are deleted. One that has none, which any request can make, displaces only its like. */
     private void makeRoom() {
-        List<Store> bare = stores.values().stream()
-                .filter(store -> store.directories.isEmpty())
-                .toList();
+        List<Store> bare = bareStores();
         if (bare.size() >= BARE_STORES_MAX) {
             drop(bare.get(0));
         } else if (stores.size() >= STORES_MAX) {
@@ -307,6 +315,12 @@ final class Catalog {
             }
             drop(oldest);
         }
+    }
+
+    private List<Store> bareStores() {
+        return stores.values().stream()
+                .filter(store -> store.directories.isEmpty())
+                .toList();
     }
 
     private void drop(Store store) {

@@ -5,13 +5,12 @@ import io.foreflow.agent.frameworks.files.Directories;
 import io.foreflow.agent.frameworks.files.LogTailer;
 import io.foreflow.agent.frameworks.files.RegularFile;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -30,18 +29,28 @@ final class Discovery {
     private Discovery() {}
 
     /** What the logs under this directory say of an executor that was never seen to start. */
-    static List<Listing> logged(Layout layout, Path logs, ExecutorId executor) {
-        List<Listing> listings = new ArrayList<>();
+    static Optional<Listing> logged(Layout layout, Path logs, ExecutorId executor) {
+        Map<ExecutorId, Listing> latest = new HashMap<>();
         // The name came over the network, and must not lead out of the log directory.
         if (PLAIN_NAME.matcher(executor.application()).matches()) {
-            layout.entriesOf(logs, executor.application()).stream()
-                    .flatMap(entry -> Directories.in(entry).stream())
-                    .map(container -> container.resolve(layout.logName()))
-                    .forEach(log -> LogTailer.readHead(
-                            log, new ExecutorLog(executor.application(), log, listings::add, line -> {})));
+            forEachListing(layout, logs, executor.application(), listing -> {
+                if (listing.executor().equals(executor)) {
+                    latest.merge(executor, listing, Listing::later);
+                }
+            });
         }
-        listings.removeIf(listing -> !listing.executor().equals(executor));
-        return listings;
+        return Optional.ofNullable(latest.get(executor));
+    }
+
+    /** Reads the start of each of the application's logs, however old. */
+    static void forEachListing(Layout layout, Path logs, String application, Consumer<Listing> each) {
+        for (Path entry : layout.entriesOf(logs, application)) {
+            Directories.forEachIn(entry, container -> {
+                Path log = container.resolve(layout.logName());
+                ExecutorLog reader = new ExecutorLog(application, log, each, line -> {});
+                LogTailer.readHead(log, reader, reader::isIntroduced);
+            });
+        }
     }
 
     /**
@@ -97,22 +106,21 @@ final class Discovery {
     private static List<Path> blockManagersUnder(Path place, String application) {
         List<Path> found = new ArrayList<>();
         Path root = Deployment.real(place).orElse(place);
-        Deque<Path> waiting = new ArrayDeque<>(List.of(root));
-        int visits = 0;
-        while (!waiting.isEmpty()) {
-            Path directory = waiting.remove();
-            String name = String.valueOf(directory.getFileName());
-            if (name.startsWith("blockmgr-")) {
-                found.add(directory);
-            } else if (directory.equals(root)
-                    || (directory.getNameCount() - root.getNameCount() < DEPTH_MAX
-                            && visits < VISITS_MAX
-                            && !Listing.isAnothers(root.relativize(directory), application)
-                            && !BARREN.matcher(name).matches())) {
-                List<Path> children = Directories.in(directory);
-                visits += children.size();
-                waiting.addAll(children);
-            }
+        List<Path> visited = new ArrayList<>(List.of(root));
+        for (int next = 0; next < visited.size(); next++) {
+            Directories.forEachIn(visited.get(next), child -> {
+                String name = String.valueOf(child.getFileName());
+                if (name.startsWith("blockmgr-")) {
+                    if (found.size() < VISITS_MAX) {
+                        found.add(child);
+                    }
+                } else if (child.getNameCount() - root.getNameCount() < DEPTH_MAX
+                        && visited.size() < VISITS_MAX
+                        && !Listing.isAnothers(root.relativize(child), application)
+                        && !BARREN.matcher(name).matches()) {
+                    visited.add(child);
+                }
+            });
         }
         return found;
     }

@@ -15,7 +15,7 @@ final class ExecutorLog implements LogTailer.Reader {
     private static final Pattern DIRECTORY =
             Pattern.compile("Created local directory at ([^\\x00]*?/blockmgr-[\\w-]+)");
     private static final Pattern EXECUTOR = Pattern.compile("Starting executor ID (\\S+) on host");
-    private static final Pattern SHUFFLE = Pattern.compile("Don't have map(?:/merge)? outputs for shuffle (\\d{1,9}),");
+    private static final Pattern SHUFFLE = Pattern.compile("Don't have map(/merge)? outputs for shuffle (\\d{1,9}),");
     private static final Pattern TASK = Pattern.compile("(Running|Finished|killed|Exception in) task (\\d{1,9})\\.\\d+"
             + " in stage (\\d{1,9})\\.(\\d{1,9}) \\(TID (\\d{1,18})\\)");
 
@@ -23,7 +23,7 @@ final class ExecutorLog implements LogTailer.Reader {
     private final String container;
     private final Consumer<Listing> listings;
     private final Consumer<TaskLine> tasks;
-    private final List<String> directories = new ArrayList<>();
+    private List<String> directories = new ArrayList<>();
 
     private boolean introduced;
 
@@ -43,11 +43,15 @@ final class ExecutorLog implements LogTailer.Reader {
             }
         } else if ((found = find(text, " outputs for shuffle ", SHUFFLE)) != null) {
             if (!old) {
-                tasks.accept(new TaskLine.NeedsShuffle(Integer.parseInt(found.group(1))));
+                tasks.accept(new TaskLine.NeedsShuffle(Integer.parseInt(found.group(2)), found.group(1) != null));
             }
         } else if (text.contains(" non-empty blocks including ")) {
             if (!old) {
                 tasks.accept(new TaskLine.Fetches());
+            }
+        } else if (text.contains("Failed to get block(s) from ") || text.contains("Error occurred while fetching ")) {
+            if (!old) {
+                tasks.accept(new TaskLine.FetchFailed());
             }
         } else if (text.contains("Code generated in ")) {
             tasks.accept(new TaskLine.RunsSql());
@@ -64,8 +68,18 @@ final class ExecutorLog implements LogTailer.Reader {
                             BlockPaths.DEFAULT_SUBDIRECTORIES,
                             old ? Optional.of(container) : Optional.empty())
                     .ifPresent(listings);
-            directories.clear();
+            directories = List.of();
         }
+    }
+
+    @Override
+    public int keptBytes() {
+        return Listing.heapBytes(directories);
+    }
+
+    /** Whether it has said whose it is. */
+    boolean isIntroduced() {
+        return introduced;
     }
 
     private static TaskLine task(Matcher line) {

@@ -17,6 +17,7 @@ record Listing(ExecutorId executor, List<Path> directories, int subdirectories, 
     static final int DIRECTORIES_MAX = 256;
 
     private static final int PATH_LENGTH_MAX = 1024;
+    private static final int PATH_OVERHEAD_BYTES = 100;
 
     /** YARN's names hold the numbers of the ResourceManager's epoch, the attempt and the container, in that order. */
     private static final Comparator<String> BY_LAUNCH =
@@ -58,10 +59,22 @@ record Listing(ExecutorId executor, List<Path> directories, int subdirectories, 
         return new Listing(executor, moved, subdirectories, oldContainer);
     }
 
+    /** About what a list of these paths keeps. */
+    static int heapBytes(List<?> paths) {
+        return paths.stream()
+                .mapToInt(path -> PATH_OVERHEAD_BYTES + 2 * path.toString().length())
+                .sum();
+    }
+
+    /** Also true of the same log's list, whose directories may be found this time. */
     boolean supersedes(Listing known) {
         return oldContainer.isEmpty()
                 || (known.oldContainer.isPresent()
-                        && BY_LAUNCH.compare(oldContainer.get(), known.oldContainer.get()) > 0);
+                        && BY_LAUNCH.compare(oldContainer.get(), known.oldContainer.get()) >= 0);
+    }
+
+    Listing later(Listing other) {
+        return other.supersedes(this) ? other : this;
     }
 
     BlockPaths paths() {

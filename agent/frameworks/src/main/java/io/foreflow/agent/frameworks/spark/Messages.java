@@ -1,5 +1,6 @@
 package io.foreflow.agent.frameworks.spark;
 
+import io.foreflow.common.model.Names;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ final class Messages {
     private static final int OPEN_BLOCKS = 0;
     private static final int REGISTER_EXECUTOR = 2;
     private static final int FETCH_SHUFFLE_BLOCKS = 9;
+    private static final int FINALIZE_SHUFFLE_MERGE = 13;
 
     private static final Pattern BLOCK_NAME =
             Pattern.compile("shuffle_(\\d{1,9})_(\\d{1,18})_(\\d{1,9})(?:_(\\d{1,9}))?");
@@ -26,6 +28,7 @@ final class Messages {
                 case FETCH_SHUFFLE_BLOCKS -> fetchShuffleBlocks(body);
                 case OPEN_BLOCKS -> openBlocks(body);
                 case REGISTER_EXECUTOR -> registerExecutor(body);
+                case FINALIZE_SHUFFLE_MERGE -> finalizeMerge(body);
                 default -> null;
             };
         } catch (IndexOutOfBoundsException e) {
@@ -93,6 +96,12 @@ final class Messages {
         return directories.isEmpty() || subdirectories <= 0
                 ? null
                 : new Call.Register(executor, directories, subdirectories);
+    }
+
+    private static Call finalizeMerge(ByteBuf body) {
+        String application = Names.printable(string(body));
+        // The application's attempt comes first.
+        return new Call.FinalizeMerge(application, body.skipBytes(Integer.BYTES).readInt());
     }
 
     private static ExecutorId executor(ByteBuf body) {

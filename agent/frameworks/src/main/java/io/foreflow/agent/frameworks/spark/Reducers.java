@@ -54,6 +54,7 @@ final class Reducers {
     private final Map<Long, Integer> placeByTask = new Recent<>(1024);
 
     private final Set<Integer> unprofiled = Collections.newSetFromMap(new Recent<>(1024));
+    private final Set<Integer> merged = Collections.newSetFromMap(new Recent<>(1024));
     private @Nullable Stage latestReader;
     private long inferredNanos;
     private long restNanos;
@@ -71,6 +72,9 @@ final class Reducers {
 
     void logged(TaskLine line, long nowNanos) {
         if (line instanceof TaskLine.Started started) {
+            if (!stages.containsKey(started.stage())) {
+                endFailedTasks(started.stage(), nowNanos);
+            }
             Stage stage = stages.computeIfAbsent(started.stage(), id -> new Stage(id.attempt() > 0, nowNanos));
             stage.running.put(started.task(), new Stage.Task(started.index()));
             if (!stage.retried) {
@@ -85,10 +89,17 @@ final class Reducers {
             }
         } else if (line instanceof TaskLine.RunsSql) {
             coalesces = true;
-        } else if (line instanceof TaskLine.NeedsShuffle needs && reading(needs.shuffle()) == null) {
-            // On a slow disk, a join may come to its second shuffle long after it began.
-            Stage alone = only(stage -> true);
-            bind(alone != null ? alone : young(stage -> true, nowNanos), needs.shuffle(), nowNanos);
+        } else if (line instanceof TaskLine.FetchFailed) {
+            stages.values().forEach(stage -> stage.running.values().forEach(task -> task.mayHaveFailed = true));
+        } else if (line instanceof TaskLine.NeedsShuffle needs) {
+            if (needs.merged()) {
+                merged(needs.shuffle());
+            }
+            if (reading(needs.shuffle()) == null) {
+                // On a slow disk, a join may come to its second shuffle long after it began.
+                Stage alone = only(stage -> true);
+                bind(alone != null ? alone : young(stage -> true, nowNanos), needs.shuffle(), nowNanos);
+            }
         } else if (line instanceof TaskLine.Fetches
                 && latestReader != null
                 && only(stage -> true) != null
@@ -134,6 +145,15 @@ final class Reducers {
     /** One of its executors has registered with the shuffle service. */
     void registered() {
         callsRead = true;
+    }
+
+    /** The shuffle's maps have pushed their blocks, so its reducers read them from merged files. */
+    void merged(int shuffle) {
+        merged.add(shuffle);
+    }
+
+    boolean isMerged(int shuffle) {
+        return merged.contains(shuffle);
     }
 
     void written(int shuffle, MapOutput output) {
@@ -220,6 +240,17 @@ final class Reducers {
                 stage.shuffles.forEach(shuffle -> report(shuffle, range, nowNanos));
             });
         }
+    }
+
+    /** Spark logs no end for a task whose fetch failed, so the start of a later stage must stand for it. */
+    private void endFailedTasks(TaskLine.StageId next, long nowNanos) {
+        stages.forEach((id, stage) -> stage.running.values().removeIf(task -> {
+            boolean isOver = task.mayHaveFailed || (id.number() == next.number() && id.attempt() < next.attempt());
+            if (isOver) {
+                end(stage, task, nowNanos);
+            }
+            return isOver;
+        }));
     }
 
     private void end(Stage stage, Stage.Task task, long nowNanos) {

@@ -31,10 +31,12 @@ public final class SentLines implements Calls {
     public record Line(String call, long sizeBytes, InetAddress client) {}
 
     private final Catalog catalog;
+    private final OldLogs oldLogs;
     private final Function<Call.Open, Opening> openings;
 
-    SentLines(Catalog catalog, Function<Call.Open, Opening> openings) {
+    SentLines(Catalog catalog, OldLogs oldLogs, Function<Call.Open, Opening> openings) {
         this.catalog = catalog;
+        this.oldLogs = oldLogs;
         this.openings = openings;
     }
 
@@ -50,7 +52,7 @@ public final class SentLines implements Calls {
     @Override
     public void accepted(byte[] call) {}
 
-    /** Empty unless an executor's log has listed the file's directory. */
+    /** Empty unless an executor's log has listed the file's directory, and that log is then looked for. */
     @Override
     public Optional<Opening> opening(byte[] call, OptionalInt owner) {
         Matcher segment = CALL.matcher(new String(call, UTF_8));
@@ -60,8 +62,12 @@ public final class SentLines implements Calls {
         }
         long offset = Long.parseLong(segment.group(3));
         long end = offset + Long.parseLong(segment.group(4));
-        return catalog.executorAt(Path.of(segment.group(1)))
-                .map(writer -> new Segment(writer, file.output(), offset, end));
+        Path directory = Path.of(segment.group(1));
+        Optional<ExecutorId> writer = catalog.executorAt(directory);
+        if (writer.isEmpty()) {
+            oldLogs.seek(directory);
+        }
+        return writer.map(known -> new Segment(known, file.output(), offset, end));
     }
 
     /** The first partition that starts at the offset or after it. */

@@ -32,14 +32,18 @@ public final class SparkAdapter extends DeployedAdapter {
                 layout,
                 executor -> new Store(executor, applications, shuffles, deployment.quota(), observer));
         this.calls = new SparkCalls(deployment, catalog, applications, shuffles);
-        this.callsByFramework = Map.of("spark", calls, SentLines.FRAMEWORK, new SentLines(catalog, calls::opening));
+        this.callsByFramework = Map.of(
+                "spark",
+                calls,
+                SentLines.FRAMEWORK,
+                new SentLines(catalog, new OldLogs(deployment, catalog), calls::opening));
     }
 
     @Override
     public void watch() {
         catalog.watch();
         for (Volume logs : deployment.logs()) {
-            logs.tail(new LogTailer(layout.logName(), layout::isForeign, log -> reader(logs, log)));
+            logs.tail(new LogTailer(deployment.quota(), layout.logName(), layout::isForeign, log -> reader(logs, log)));
         }
     }
 
@@ -66,6 +70,11 @@ public final class SparkAdapter extends DeployedAdapter {
             public void line(String text, boolean old) {
                 known = known.or(() -> layout.applicationOf(log).map(application -> logOf(application, logs, log)));
                 known.ifPresent(reader -> reader.line(text, old));
+            }
+
+            @Override
+            public int keptBytes() {
+                return known.map(ExecutorLog::keptBytes).orElse(0);
             }
         };
     }

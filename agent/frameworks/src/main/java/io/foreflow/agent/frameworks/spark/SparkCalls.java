@@ -41,7 +41,10 @@ final class SparkCalls implements Calls {
 
     @Override
     public void accepted(byte[] call) {
-        if (Messages.call(Unpooled.wrappedBuffer(call)) instanceof Call.Register register) {
+        Call decoded = Messages.call(Unpooled.wrappedBuffer(call));
+        if (decoded instanceof Call.FinalizeMerge merge) {
+            applications.reducersOf(merge.application()).merged(merge.shuffle());
+        } else if (decoded instanceof Call.Register register) {
             applications.reducersOf(register.executor().application()).registered();
             catalog.registered(register.executor(), register.directories(), register.subdirectories());
         }
@@ -84,7 +87,7 @@ final class SparkCalls implements Calls {
                         ? List.of()
                         : List.of(deployment.disks().get(block.output().disk())),
                 disk -> readOwner(directory),
-                (disk, owner) -> owners.put(directory, owner),
+                (disk, owner) -> owner.ifPresent(uid -> owners.put(directory, owner)),
                 () -> then.accept(owners.getOrDefault(directory, OptionalInt.empty())));
     }
 

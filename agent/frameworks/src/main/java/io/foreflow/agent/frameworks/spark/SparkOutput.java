@@ -39,6 +39,11 @@ final class SparkOutput extends IndexedOutput {
     }
 
     @Override
+    public boolean isReadFromCopies() {
+        return store.maps.isMerged(id.shuffle());
+    }
+
+    @Override
     public int place() {
         return place;
     }

@@ -34,6 +34,9 @@ final class Stage {
         @Nullable
         Range range;
 
+        /** Whether it was running when some task's fetch failed. */
+        boolean mayHaveFailed;
+
         Task(int index) {
             this.index = index;
         }

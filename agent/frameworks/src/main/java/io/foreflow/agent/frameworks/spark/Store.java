@@ -8,6 +8,7 @@ import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.agent.frameworks.files.TreeWatcher;
 import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.plan.Observer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ final class Store {
     final Reducers maps;
     final OutputTable<OutputId> outputs;
 
-    /** Those that are on the host's disks. */
+    /** Those that are on the host's disks. One that seems deleted stays, since a request may yet find files there. */
     final Map<Path, Volume> directories = new HashMap<>();
 
     /** What goes on when the search for its directories ends. Empty unless there is one. */
@@ -37,11 +38,12 @@ final class Store {
     @Nullable
     Listing listing;
 
-    long nextSearchNanos = System.nanoTime();
+    final SearchPause searchPause = new SearchPause();
 
     private final Applications applications;
     private final Quota quota;
     private final Map<Path, Runnable> watches = new HashMap<>();
+    private int listingBytes;
 
     /** So that the outputs in a subdirectory share its path. */
     private final Map<Part, Part> places = new Recent<>(1024);
@@ -65,13 +67,22 @@ final class Store {
                 observer);
     }
 
+    /** Returns false if the application has no room for it. */
+    boolean keep(Listing next) {
+        int bytes = Listing.heapBytes(next.directories());
+        boolean fits = quota.keepText(executor.application(), listingBytes, bytes);
+        listingBytes = fits ? bytes : 0;
+        listing = fits ? next : null;
+        return fits;
+    }
+
     /** Not for the loop. Empty if the file is not what its name says. */
-    Optional<Found> read(Volume disk, Path path, ShuffleFile name) {
+    Optional<Found> read(Volume disk, Path path, ShuffleFile name, boolean mayBeOld) {
         Part.Data place = new Part.Data(disk.number(), Objects.requireNonNull(path.getParent()));
         Optional<? extends Part> part = name.kind() == Part.Kind.DATA
                 ? Optional.of(place)
                 : IndexFile.read(path, quota.roomFor(executor.application()))
-                        .map(offsets -> new Part.Index(offsets, disk.isOld(path), place));
+                        .map(offsets -> new Part.Index(offsets, mayBeOld && disk.isOld(path), place));
         return part.map(found -> new Found(path, name, found));
     }
 
@@ -105,6 +116,7 @@ final class Store {
         }
         closed = true;
         applications.release(executor.application());
+        quota.keepText(executor.application(), listingBytes, 0);
         watches.values().forEach(Runnable::run);
         watches.clear();
         directories.clear();
@@ -120,6 +132,9 @@ final class Store {
         private final Path root;
         private final Volume disk;
         private final Consumer<Store> ended;
+
+        /** Of the disk, when the directory was last found on it. */
+        private Optional<Object> identity = Optional.empty();
 
         Watch(Path root, Volume disk, Consumer<Store> ended) {
             this.root = root;
@@ -147,11 +162,16 @@ final class Store {
         }
 
         @Override
+        public boolean expectsOldFiles() {
+            return true;
+        }
+
+        @Override
         public boolean appeared(Path file, boolean old) {
             ShuffleFile name = ShuffleFile.parse(file.getFileName().toString());
             Optional<Found> found = name == null || closed || !outputs.admits(name.output())
                     ? Optional.empty()
-                    : read(disk, file, name);
+                    : read(disk, file, name, old);
             found.ifPresent(part -> disk.onLoop(() -> add(part)));
             return found.isPresent();
         }
@@ -165,13 +185,22 @@ final class Store {
         }
 
         @Override
+        public void rootFound() {
+            identity = disk.identity();
+        }
+
+        /** It has been deleted only if its disk is there to say so. */
+        @Override
         public void rootMissing() {
+            Optional<Object> now = disk.identity();
+            if (now.isEmpty() || !now.equals(identity.or(() -> now)) || !Files.notExists(root)) {
+                return;
+            }
             disk.onLoop(() -> {
                 Runnable watch = watches.remove(root);
                 if (watch != null) {
                     watch.run();
-                    directories.remove(root);
-                    if (directories.isEmpty()) {
+                    if (watches.isEmpty()) {
                         ended.accept(Store.this);
                     }
                 }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -30,6 +31,8 @@ final class TaskLog implements LogTailer.Reader {
     /** Bounds the loop's work for a line, and a task's memory. Hive makes 1,009 at most, by default. */
     private static final int PARTITIONS_MAX = 4096;
 
+    private static final int READING_BYTES = 64;
+
     private record Reading(Shuffle shuffle, int partition) {}
 
     private final String application;
@@ -38,7 +41,12 @@ final class TaskLog implements LogTailer.Reader {
     private final BiFunction<String, String, Optional<MapOutput>> outputs;
     private final Observer observer;
     /** The event loop owns it. */
-    private final Set<Reading> readings = new HashSet<>();
+    private Set<Reading> readings = new HashSet<>();
+
+    /** Those readings, and the lines that are on their way to the loop. */
+    private final AtomicInteger kept = new AtomicInteger();
+
+    private boolean hasEnded;
 
     /** @param outputs finds one by its application and its name, on the loop */
     TaskLog(Path log, Executor loop, BiFunction<String, String, Optional<MapOutput>> outputs, Observer observer) {
@@ -52,16 +60,26 @@ final class TaskLog implements LogTailer.Reader {
 
     @Override
     public void line(String text, boolean old) {
-        if (text.contains(" to DISK_DIRECT, ")) {
-            LOCAL_BLOCK
-                    .matcher(text)
-                    .results()
-                    .findFirst()
-                    .ifPresent(block -> loop.execute(() -> outputs.apply(application, block.group(1))
-                            .ifPresent(output -> reads(output, Long.parseLong(block.group(2))))));
+        if (!hasEnded && text.contains(" to DISK_DIRECT, ")) {
+            Matcher block = LOCAL_BLOCK.matcher(text);
+            if (block.find()) {
+                kept.incrementAndGet();
+                loop.execute(() -> {
+                    int before = readings.size();
+                    outputs.apply(application, block.group(1))
+                            .ifPresent(output -> reads(output, Long.parseLong(block.group(2))));
+                    kept.addAndGet(readings.size() - before - 1);
+                });
+            }
         } else if (text.contains("TaskRunnerResult for attempt_")) {
+            hasEnded = true;
             loop.execute(this::ended);
         }
+    }
+
+    @Override
+    public int keptBytes() {
+        return hasEnded ? 0 : kept.get() * READING_BYTES;
     }
 
     /** If several partitions have that size, the line of another output will tell. */
@@ -82,6 +100,6 @@ final class TaskLog implements LogTailer.Reader {
     private void ended() {
         readings.forEach(
                 read -> observer.reducerEnded(read.shuffle, read.partition, read.partition + 1, System.nanoTime()));
-        readings.clear();
+        readings = new HashSet<>();
     }
 }

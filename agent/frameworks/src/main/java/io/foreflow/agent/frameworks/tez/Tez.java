@@ -33,7 +33,9 @@ public final class Tez {
     private static void watchTasks(Deployment deployment, HadoopAdapter outputs, Observer observer) {
         for (Volume logs : deployment.logs()) {
             logs.tail(LogTailer.ofTasks(
-                    TaskLog.PREFIX, log -> new TaskLog(log, logs::onLoop, outputs::outputOf, observer)));
+                    deployment.quota(),
+                    TaskLog.PREFIX,
+                    log -> new TaskLog(log, logs::onLoop, outputs::outputOf, observer)));
         }
     }
 }

@@ -35,7 +35,7 @@ class LogTailerTest {
             watcher.watch(
                     root,
                     TreeWatcher.Writes.ALL,
-                    new LogTailer("stderr", entry -> false, log -> (text, old) -> lines.add(text)));
+                    new LogTailer(new Quota(), "stderr", entry -> false, log -> (text, old) -> lines.add(text)));
             watcher.reviewEvery(Duration.ofMillis(20));
             await().until(() -> !lines.isEmpty() && watcher.watches() == 3);
             assertThat(lines).containsExactly("running");

@@ -142,7 +142,7 @@ class AdaptiveStageTest implements Reducers.Sink {
         reducers.logged(new TaskLine.RunsSql(), nowNanos);
         reducers.logged(new TaskLine.Started(id, 1, 1), nowNanos);
         reducers.logged(new TaskLine.Started(id, 5, 5), nowNanos);
-        reducers.logged(new TaskLine.NeedsShuffle(0), nowNanos);
+        reducers.logged(new TaskLine.NeedsShuffle(0, false), nowNanos);
         for (int partition : new int[] {0, 2, 3}) {
             nowNanos += 1_000_000_000;
             reducers.served("", 0, new Range(partition, partition + 1), true, nowNanos);
@@ -237,7 +237,9 @@ class AdaptiveStageTest implements Reducers.Sink {
                 if (ours) {
                     truth.add(new Read(shuffle, range));
                     reducers.logged(
-                            index == 0 && asksForOutputs ? new TaskLine.NeedsShuffle(shuffle) : new TaskLine.Fetches(),
+                            index == 0 && asksForOutputs
+                                    ? new TaskLine.NeedsShuffle(shuffle, false)
+                                    : new TaskLine.Fetches(),
                             nowNanos);
                 } else {
                     // Its first call often names only the end of one map's blocks.

@@ -3,6 +3,7 @@ package io.foreflow.agent.frameworks.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.files.LogTailer;
+import io.foreflow.agent.frameworks.files.Quota;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -41,9 +42,9 @@ class ExecutorLogTest {
             text.append('\n').append(pattern.formatted(message)).append('\n');
         }
         byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
-        Path file = Files.createTempFile("log", "");
+        Path file = Files.createFile(Files.createTempDirectory("log").resolve("stderr"));
         try {
-            LogTailer tailer = new LogTailer(file.getFileName().toString(), entry -> false, path -> log);
+            LogTailer tailer = new LogTailer(new Quota(), file.getFileName().toString(), entry -> false, path -> log);
             tailer.appeared(file, false);
             for (int at = 0, end; at < bytes.length; at = end) {
                 end = Math.min(bytes.length, at + 1 + random.nextInt(random.nextBoolean() ? 30 : 3000));
@@ -52,6 +53,7 @@ class ExecutorLogTest {
             }
         } finally {
             Files.delete(file);
+            Files.delete(file.getParent());
         }
         TaskLine.StageId stage = new TaskLine.StageId(3, 1);
         assertThat(heard)
@@ -62,7 +64,7 @@ class ExecutorLogTest {
                                 64,
                                 Optional.empty()),
                         new TaskLine.Started(stage, 6, 86),
-                        new TaskLine.NeedsShuffle(12),
+                        new TaskLine.NeedsShuffle(12, false),
                         new TaskLine.RunsSql(),
                         new TaskLine.Fetches(),
                         new TaskLine.Ended(stage, 86));

@@ -75,7 +75,7 @@ class LongLivedApplicationTest implements Observer {
         Reducers server = applications.reducersOf("server");
         server.logged(new TaskLine.RunsSql(), 0);
         server.logged(new TaskLine.Started(new TaskLine.StageId(1, 0), 0, 7), 0);
-        server.logged(new TaskLine.NeedsShuffle(0), 0);
+        server.logged(new TaskLine.NeedsShuffle(0, false), 0);
         assertThat(deployment.limits().recent()).containsExactly(new LimitsReached.Reached("server", "profiles"));
     }
 

@@ -19,6 +19,30 @@ class ReducersTest {
             new ExecutorLog("app", Path.of("app/0/stderr"), listing -> {}, line -> reducers.logged(line, nowNanos));
 
     @Test
+    void aTaskThatEndedInSilenceDoesNotOutlastItsStagesRetry() {
+        running(4, "1.0");
+        running(0, "1.1");
+        log.line("INFO Executor: Finished task 0.0 in stage 1.1 (TID 100)", false);
+
+        assertThatALoneJoinIsPredicted();
+    }
+
+    @Test
+    void aTaskWhoseFetchFailedEndsThoughItsStageIsRetriedElsewhere() {
+        running(4, "1.0");
+        log.line("ERROR ShuffleBlockFetcherIterator: Failed to get block(s) from h1:7337", false);
+
+        assertThatALoneJoinIsPredicted();
+    }
+
+    private void assertThatALoneJoinIsPredicted() {
+        running(7, "2.0");
+        nowNanos += 30 * SECOND;
+        needs(1);
+        assertThat(heard).containsExactly("1:7-8");
+    }
+
+    @Test
     void predictsAPlainStageFromItsLogAndReportsEachReducerOnce() {
         running(4, "1.0");
         running(5, "1.0");
@@ -34,6 +58,7 @@ class ReducersTest {
         running(4, "1.0");
         log.line("INFO MapOutputTrackerWorker: Don't have map/merge outputs for shuffle 3, fetching them", false);
         assertThat(heard).containsExactly("3:4-5");
+        assertThat(reducers.isMerged(3)).isTrue();
     }
 
     @Test

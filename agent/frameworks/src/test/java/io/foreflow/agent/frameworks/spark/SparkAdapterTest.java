@@ -1,5 +1,6 @@
 package io.foreflow.agent.frameworks.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +11,7 @@ import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.OddFiles;
 import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.LimitsReached;
 import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.common.model.MapOutput;
@@ -93,6 +95,106 @@ class SparkAdapterTest implements Observer {
     void close() throws Exception {
         loop.submit(adapter::close).get();
         loop.shutdown();
+    }
+
+    @Test
+    void followsADiskAgainThatWasAway() throws Exception {
+        logStart();
+        for (int map = 0; map < 8; map++) {
+            write(directories, map, 10);
+        }
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 8);
+
+        takeAwayBriefly(root.resolve("d0"));
+        await().until(() -> outputs.size() == 8);
+
+        // This cannot be told from a deletion, until a request shows that it was none.
+        takeAwayBriefly(root.resolve("d0/spark-0"));
+        for (int map = 0; map < 8; map++) {
+            assertThat(fetch(map)).hasSize(1);
+        }
+    }
+
+    private void takeAwayBriefly(Path directory) throws IOException {
+        int before = outputs.size();
+        Path away = Files.move(directory, root.resolve("away"));
+        await().until(() -> outputs.size() < before);
+        Files.move(away, directory);
+    }
+
+    @Test
+    void anOutputThatAppearsUnderWatchIsNewWhateverItsDate() throws Exception {
+        logStart();
+        subdirectories = 1;
+        Path index = write(directories, 1, 10);
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 1);
+        Path aside = Files.move(index, root.resolve("index"));
+        await().until(outputs::isEmpty);
+
+        Files.move(Files.setLastModifiedTime(aside, FileTime.fromMillis(1000)), index);
+
+        await().until(() -> outputs.size() == 1);
+        assertThat(outputs.values()).noneMatch(MapOutput::isOlderThanWatch);
+    }
+
+    @Test
+    void findsWhoseFileTheServiceHasSentHoweverOldItsLog() throws Exception {
+        logStart();
+        write(directories, 5, 10);
+        for (String old : List.of("work/app-1/0/stderr", "work/app-1/0", "work/app-1")) {
+            Files.setLastModifiedTime(root.resolve(old), FileTime.fromMillis(1000));
+        }
+        loop.submit(adapter::watch).get();
+        byte[] sent = "file=%s/00/shuffle_0_5_0.data,offset=0,length=10"
+                .formatted(directories.get(0))
+                .getBytes(UTF_8);
+        Calls lines = adapter.callsOf(SentLines.FRAMEWORK).orElseThrow();
+
+        loop.submit(() -> lines.opening(sent, OptionalInt.empty())).get();
+
+        await().until(() -> outputs.size() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Starting executor ID %d on host h0", "No executor %d"})
+    void logsThatListTooMuchCostOnlyTheirOwnApplication(String lastLine) throws Exception {
+        String listed = "Created local directory at %s/blockmgr-1\n".formatted("/d".repeat(450));
+        for (int log = 0; log < 100; log++) {
+            Files.writeString(
+                    Files.createDirectories(root.resolve("work/wordy/" + log)).resolve("stderr"),
+                    listed.repeat(250) + lastLine.formatted(log) + "\n");
+        }
+        loop.submit(adapter::watch).get();
+
+        await().atMost(Duration.ofSeconds(30)).until(() -> loop.submit(adapter::sight)
+                .get()
+                .limited()
+                .contains(new LimitsReached.Reached("wordy", "log_text")));
+        logStart();
+        write(directories, 5, 10);
+        await().atMost(Duration.ofMinutes(1)).until(() -> outputs.size() == 1);
+    }
+
+    @Test
+    void findsExecutorsInACrowdedDirectory() throws Exception {
+        Path place = Files.createDirectories(root.resolve("work/app-1"));
+        for (int entry = 0; entry < 12_000; entry++) {
+            Files.createFile(place.resolve("litter" + entry));
+            if (entry % 1000 == 0) {
+                Path own = Files.createDirectory(place.resolve("blockmgr-" + entry));
+                Files.writeString(
+                        own.resolve("stderr"),
+                        "Created local directory at %s\nStarting executor ID %d on host h0\n".formatted(own, entry));
+            }
+        }
+
+        assertThat(Discovery.blockManagers(Layout.HOST, place, "app-1")).hasSize(12);
+        for (int entry = 0; entry < 12_000; entry += 1000) {
+            assertThat(Discovery.logged(Layout.HOST, root.resolve("work"), new ExecutorId("app-1", "" + entry)))
+                    .isNotEmpty();
+        }
     }
 
     @Test

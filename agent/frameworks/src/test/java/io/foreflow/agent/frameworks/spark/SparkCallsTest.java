@@ -64,6 +64,16 @@ class SparkCallsTest implements Observer {
     }
 
     @Test
+    void aShuffleThatHasBeenMergedIsReadFromCopies() {
+        MapOutput output = resolve(OptionalInt.empty()).get(0).output();
+
+        calls.accepted(Wire.finalizeMerge("app", 1));
+        assertThat(output.isReadFromCopies()).isFalse();
+        calls.accepted(Wire.finalizeMerge("app", 0));
+        assertThat(output.isReadFromCopies()).isTrue();
+    }
+
+    @Test
     void aServersCallNamesItsBlocks() {
         calls.accepted(Wire.register(EXECUTOR, List.of(disk.resolve("blockmgr-a"))));
 

@@ -31,6 +31,13 @@ final class Wire {
         return ByteBufUtil.getBytes(string(body.writeInt(64), "sort"));
     }
 
+    static byte[] finalizeMerge(String application, int shuffle) {
+        return ByteBufUtil.getBytes(string(Unpooled.buffer().writeByte(13), application)
+                .writeInt(1)
+                .writeInt(shuffle)
+                .writeInt(2));
+    }
+
     /** The first step of a key exchange. */
     static byte[] login(String application) {
         return ByteBufUtil.getBytes(string(Unpooled.buffer().writeByte(0xFB), application));
