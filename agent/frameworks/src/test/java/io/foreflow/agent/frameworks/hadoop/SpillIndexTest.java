@@ -35,7 +35,7 @@ public class SpillIndexTest {
     void takesTheZerosThatTezLeavesForAnEmptyPartition() throws IOException {
         ByteBuffer index = ByteBuffer.wrap(index(10, 0, 30, 0)).putLong(24, 0).putLong(72, 0);
 
-        Offsets offsets = read(withChecksum(index.position(96)), 4).orElseThrow();
+        Offsets offsets = read(withChecksum(index.array()), 4).orElseThrow();
 
         assertThat(IntStream.rangeClosed(0, 4).mapToLong(offsets::offsetOf)).containsExactly(0L, 10L, 10L, 40L, 40L);
     }
@@ -61,13 +61,15 @@ public class SpillIndexTest {
             index.putLong(offset).putLong(3 * length).putLong(length);
             offset += length;
         }
-        return withChecksum(index);
+        return withChecksum(index.array());
     }
 
-    private static byte[] withChecksum(ByteBuffer index) {
+    private static byte[] withChecksum(byte[] index) {
         CRC32 checksum = new CRC32();
-        checksum.update(index.array(), 0, index.position());
-        return index.putLong(checksum.getValue()).array();
+        checksum.update(index, 0, index.length - 8);
+        return ByteBuffer.wrap(index)
+                .putLong(index.length - 8, checksum.getValue())
+                .array();
     }
 
     private static Optional<Offsets> read(byte[] bytes, int keptMax) throws IOException {
