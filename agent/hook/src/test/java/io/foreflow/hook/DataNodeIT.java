@@ -1,6 +1,7 @@
 package io.foreflow.hook;
 
 import static io.foreflow.hook.rig.SmallHdfs.FILE_BYTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -85,6 +86,23 @@ class DataNodeIT extends OnHost {
         agent.awaitHeard("opened", 2);
         agent.close();
         assertThat(read.get()).isEqualTo("right");
+    }
+
+    @Test
+    void theHoldsOfOneReadComeToUnderFourSeconds() throws Exception {
+        host.startHdfs("write", "stream:0:" + FILE_BYTES);
+        MockAgent agent = host.agent(LONG, LONG);
+        evict(write(agent));
+
+        Future<String> read = step();
+        long stream = agent.awaitHeard("opened", 1).get(0).number(1);
+        for (int chunk = 0; chunk < 4; chunk++) {
+            agent.awaitHeard("asked", chunk + 1);
+            Thread.sleep(1000);
+            agent.orders().release(stream, chunk);
+        }
+
+        assertThat(read.get(20, SECONDS)).isEqualTo("right");
     }
 
     @Test

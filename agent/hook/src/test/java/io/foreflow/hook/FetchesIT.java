@@ -13,8 +13,10 @@ import io.foreflow.hook.rig.Reducer;
 import io.foreflow.hook.rig.Shuffle;
 import io.foreflow.hook.rig.Shuffle.Fetch;
 import io.foreflow.hook.rig.Wiretap;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,11 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -34,6 +38,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * hold the hook to what it says that it held. {@link PromptnessIT} shows that it does hold.
  */
 class FetchesIT extends OnHost {
+    private static final String CHUNKS_MAX = "spark.shuffle.maxChunksBeingTransferred";
+
     @ParameterizedTest
     @EnumSource
     void tellsOfAFetchFromItsCallToItsEnd(Line line) throws Exception {
@@ -125,6 +131,70 @@ class FetchesIT extends OnHost {
                 .hasSize((int) refused)
                 .allSatisfy(block -> assertThatThrownBy(block::get).hasMessageContaining("FileNotFoundException"));
         assertThat(agent.heard("disconnected")).isEmpty();
+    }
+
+    /** Spark's client tries again after an {@code IOException}, and after nothing else. */
+    @ParameterizedTest
+    @EnumSource
+    void aDiskThatIsAwayFailsAHeldFetchInTheWayThatIsRetried(Line line) throws Exception {
+        Shuffle shuffle = host.start(line).shuffle(0, 1, 2, 1000);
+        Reducer reducer = host.reducer();
+        shuffle.fetch(reducer, 1).awaitEveryByte();
+        MockAgent agent = host.agent();
+        Fetch fetch = shuffle.fetch(reducer, 0);
+        agent.awaitHeard("asked", 1);
+
+        Path away = Files.move(shuffle.executor(), home.resolve("away"));
+        agent.holding(false);
+
+        assertThatThrownBy(fetch::awaitEveryByte)
+                .isInstanceOf(ExecutionException.class)
+                .hasCauseInstanceOf(IOException.class);
+        Files.move(away, shuffle.executor());
+        shuffle.fetch(reducer, 0).awaitEveryByte();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFileThatIsDeletedWhileItsAnswerWaitsForTheSocketFailsNoOtherFetch(Line line) throws Exception {
+        // With a limit, a lease that lapses on a busy machine changes nothing here.
+        Shuffle large = host.start(line, Map.of(CHUNKS_MAX, "1000")).shuffle(0, 1, 1, 40 << 20);
+        Shuffle doomed = host.shuffle(1, 1, 1, 1000);
+        Shuffle kept = host.shuffle(2, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        Wiretap wire = host.own(new Wiretap(host.port(), 100_000));
+        Reducer reducer = host.reducer(wire.port(), Map.of());
+        List<Fetch> fetches = List.of(large.fetch(reducer, 0), doomed.fetch(reducer, 0), kept.fetch(reducer, 0));
+        agent.awaitHeard("asked", 3).forEach(asked -> agent.orders().release(asked.number(0), 0));
+        agent.awaitHeard("heldBack", 1);
+
+        Files.delete(doomed.file(0, "data"));
+        wire.resume();
+
+        fetches.get(0).awaitEveryByte();
+        fetches.get(2).awaitEveryByte();
+        assertThatThrownBy(fetches.get(1)::awaitEveryByte).hasMessageContaining("FileNotFoundException");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SPARK_3,false", "SPARK_4,false", "SPARK_4,true"})
+    void requestsThatGoTogetherStayUnderTheServersLimitOnChunks(Line line, boolean agentDies) throws Exception {
+        Shuffle shuffle = host.start(line, Map.of(CHUNKS_MAX, "8")).shuffle(0, 40, 1, 1 << 20);
+        MockAgent agent = host.agent();
+        Wiretap wire = host.own(new Wiretap(host.port(), 100_000));
+        Fetch fetch = shuffle.fetch(host.reducer(wire.port(), Map.of()), 0);
+        long stream = agent.awaitHeard("asked", 40).get(0).number(0);
+
+        if (agentDies) {
+            agent.close();
+            agent = host.agent();
+        } else {
+            agent.orders().release(stream, Orders.ALL);
+        }
+        agent.awaitHeard("heldBack", 1);
+        wire.resume();
+
+        fetch.awaitEveryByte();
     }
 
     @ParameterizedTest

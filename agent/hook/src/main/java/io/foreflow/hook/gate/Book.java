@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.foreflow.hook.protocol.Events;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +35,7 @@ public final class Book {
     private final Map<Long, Gate> gates = new ConcurrentHashMap<>();
     private final Map<Long, Stream> streams = new ConcurrentHashMap<>();
     private final Map<String, Consumer<Events>> standing = new LinkedHashMap<>();
+    private final Set<String> crowded = ConcurrentHashMap.newKeySet();
     private final Calls lasting;
     private final Calls sentEarlier;
     private final AtomicBoolean mayBeHolding = new AtomicBoolean();
@@ -41,6 +43,7 @@ public final class Book {
     private volatile Events agent = NOBODY;
     private volatile Lease lease = Lease.NONE;
     private long complainedNanos;
+    private @Nullable Thread logging;
 
     public Book(long budgetBytes, LongSupplier clockNanos, Consumer<String> log) {
         this.budgetBytes = budgetBytes;
@@ -62,16 +65,35 @@ public final class Book {
     }
 
     /** Part of a server is left alone. A cause that strikes every connection must not flood the server's log. */
-    public void complain(String framework, String why) {
-        synchronized (this) {
-            long nowNanos = clockNanos.getAsLong();
-            if (nowNanos - complainedNanos < COMPLAINT_GAP_NANOS) {
-                return;
-            }
-            complainedNanos = nowNanos;
-            stand(framework + " in part", to -> to.stoodAside(framework, false, why));
+    public synchronized void complain(String framework, String why) {
+        long nowNanos = clockNanos.getAsLong();
+        if (nowNanos - complainedNanos < COMPLAINT_GAP_NANOS) {
+            return;
         }
-        log.accept("leaving part of " + framework + " alone: " + why);
+        complainedNanos = nowNanos;
+        stand(framework + " in part", to -> to.stoodAside(framework, false, why));
+        // The caller is a server's thread, and the log may lie on a disk that hangs.
+        if (logging == null || !logging.isAlive()) {
+            logging = Link.newThread(
+                    "foreflow-hook-log", () -> log.accept("leaving part of " + framework + " alone: " + why));
+            logging.start();
+        }
+    }
+
+    /**
+     * For a server that refuses clients beyond a limit, which is 0 if it has none. Those that are held stay longer, so from half
+     * of the limit on, none is.
+     */
+    public void countClients(String framework, int clients, int limit) {
+        if (limit <= 0 || 2L * clients <= limit) {
+            crowded.remove(framework);
+        } else if (crowded.add(framework)) {
+            gates.values().forEach(Gate::poke);
+        }
+    }
+
+    boolean isCrowded(String framework) {
+        return crowded.contains(framework);
     }
 
     /** Later agents hear the latest news of each subject. A NodeManager may run several versions of Spark's service. */
@@ -126,7 +148,9 @@ public final class Book {
     }
 
     void noteHolding() {
-        mayBeHolding.set(true);
+        if (!mayBeHolding.get()) {
+            mayBeHolding.set(true);
+        }
     }
 
     void noteMarked() {

@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +25,15 @@ public final class Gate {
     /** How much of an answer goes by between two reports of its progress. */
     public static final int PROGRESS_BYTES = 256 << 10;
 
+    /** Requests that go unreleased may wait for a disk, so their client is first given back all but this of its timeout. */
+    private static final long SPENT_NANOS_MAX = 400_000_000;
+
     final String framework;
     final long number;
     final Mark mark;
+
+    @Nullable
+    Outlet outlet;
 
     private final Book book;
     private final Connection connection;
@@ -41,17 +46,18 @@ public final class Gate {
     private final Backlog backlog = new Backlog();
 
     private final Queue<Stream> released = new ConcurrentLinkedQueue<>();
-    private final AtomicReference<@Nullable Runnable> markOrder = new AtomicReference<>();
     private final AtomicBoolean poked = new AtomicBoolean();
 
     private Lease heldUnder = Lease.NONE;
     private Lease backlogToldUnder = Lease.NONE;
     private long spentBytes;
-    /** When the client last had, or was about to have, a reason not to time out. */
+    /** When the client last had a reason not to time out. */
     private long livelyNanos;
 
     private @Nullable Future<?> alarm;
     private long alarmNanos;
+    private boolean hasWarned;
+    private boolean isOutOfTime;
     private boolean over;
 
     /**
@@ -85,6 +91,10 @@ public final class Gate {
 
     /** Returns whether the gate has kept the request. If not, all that must go before it has gone. */
     public boolean holds(long key, int chunk, boolean inLine, Object request) {
+        long nowNanos = book.clockNanos.getAsLong();
+        if (!isHolding()) {
+            livelyNanos = nowNanos;
+        }
         Stream stream = open(key);
         if (stream != null && (chunk != stream.asked || chunk >= stream.chunks)) {
             // No client of Spark's or Hadoop's does this. The server will make of it what it would have.
@@ -95,8 +105,7 @@ public final class Gate {
             return false;
         }
         Lease lease = book.lease();
-        long nowNanos = book.clockNanos.getAsLong();
-        boolean allowed = lease.allowsHolds(nowNanos);
+        boolean allowed = allows(lease, nowNanos);
         if (!allowed || lease != heldUnder) {
             holds.passAll(Reason.LEASE);
         }
@@ -113,7 +122,6 @@ public final class Gate {
             return false;
         }
         if (holds.isEmpty()) {
-            livelyNanos = nowNanos;
             wakeIn(Math.min(lease.quietNanos, lease.limitNanos));
         }
         heldUnder = lease;
@@ -133,15 +141,21 @@ public final class Gate {
         }
     }
 
-    /** Sends all that is held on, for a framework that has no other sign of life. */
-    public void passHeld() {
-        holds.passAll(Reason.LIMIT);
+    /** The client can bear no more delay. What is held goes soon, and later requests are only told of. */
+    public void holdNoMore() {
+        isOutOfTime = true;
+        poke();
+    }
+
+    /** Whether an agent schedules this connection. One that only watches asks for no holds. */
+    public boolean isAskedToHold() {
+        return !over && allows(book.lease(), book.clockNanos.getAsLong());
     }
 
     /** Whether an agent follows the stream, and has not released the whole of it. */
     public boolean mayHold(long key) {
         Stream stream = open(key);
-        return stream != null && stream.released != Orders.ALL && heldUnder == book.lease();
+        return stream != null && stream.released != Orders.ALL && heldUnder == book.lease() && isAskedToHold();
     }
 
     /** A request that is of no known stream is about to go to the server. */
@@ -167,7 +181,7 @@ public final class Gate {
 
     /** If so, the connection is not idle, whatever the server's timer says. */
     public boolean isHolding() {
-        return !holds.isEmpty();
+        return !holds.isEmpty() || (outlet != null && outlet.lacksRoom());
     }
 
     /**
@@ -210,6 +224,21 @@ public final class Gate {
         }
     }
 
+    boolean isSignOfLifeDue() {
+        return book.clockNanos.getAsLong() - livelyNanos >= heldUnder.quietNanos;
+    }
+
+    void watchOutlet() {
+        book.noteHolding();
+        if (outlet != null && outlet.lacksRoom()) {
+            wakeIn(Backlog.LOOK_NANOS);
+        }
+    }
+
+    private boolean allows(Lease lease, long nowNanos) {
+        return lease.allowsHolds(nowNanos) && !isOutOfTime && !book.isCrowded(framework);
+    }
+
     private @Nullable Stream open(long key) {
         return over ? null : streams.get(key);
     }
@@ -235,7 +264,7 @@ public final class Gate {
     }
 
     void order(int dscp, Lease under) {
-        markOrder.set(() -> mark.put(dscp, under));
+        mark.order(dscp, under);
         poke();
     }
 
@@ -258,34 +287,54 @@ public final class Gate {
                 endLongWaits();
                 watchBacklog();
             }
+            if (outlet != null) {
+                outlet.tryAgain();
+            }
         } catch (Throwable e) {
             standAside(e, null);
         }
     }
 
     private void obey() {
-        Runnable marking = markOrder.getAndSet(null);
-        if (marking != null) {
-            marking.run();
-        }
+        mark.obey();
         for (Stream stream; (stream = released.poll()) != null; ) {
             stream.awaitsLook.set(false);
             holds.passThrough(stream, stream.released, Reason.ORDER);
         }
     }
 
-    private void endLongWaits() {
-        // The server may spend long enough on one request for the agent to be back.
-        while (!holds.isEmpty() && !heldUnder.allowsHolds(book.clockNanos.getAsLong())) {
-            holds.passOldest(Reason.LEASE);
-        }
+    /** Why the oldest request must go although the agent has not released it, if it must. */
+    private @Nullable Reason overdue() {
         long nowNanos = book.clockNanos.getAsLong();
-        while (!holds.isEmpty() && nowNanos - holds.oldest().sinceNanos >= heldUnder.limitNanos) {
-            holds.passOldest(Reason.LIMIT);
+        if (holds.isEmpty()) {
+            return null;
+        } else if (!heldUnder.allowsHolds(nowNanos)) {
+            return Reason.LEASE;
+        } else if (isOutOfTime || nowNanos - holds.oldest().sinceNanos >= heldUnder.limitNanos) {
+            return Reason.LIMIT;
         }
+        return book.isCrowded(framework) ? Reason.ASIDE : null;
+    }
+
+    private void endLongWaits() {
+        long nowNanos = book.clockNanos.getAsLong();
+        if (overdue() != null && backlog.isEmpty() && nowNanos - livelyNanos > SPENT_NANOS_MAX && !hasWarned) {
+            hasWarned = true;
+            livelyNanos = nowNanos;
+            signOfLife.run();
+            // The thread's other connections get theirs before a disk can stop it.
+            poke();
+            return;
+        }
+        hasWarned = false;
+        // The server may spend long enough on one request for the agent to be back.
+        for (Reason reason; (reason = overdue()) != null; ) {
+            holds.passOldest(reason);
+        }
+        nowNanos = book.clockNanos.getAsLong();
         if (!backlog.isEmpty()) {
             livelyNanos = nowNanos;
-        } else if (!holds.isEmpty() && nowNanos - livelyNanos >= heldUnder.quietNanos) {
+        } else if (!holds.isEmpty() && isSignOfLifeDue()) {
             livelyNanos = nowNanos;
             signOfLife.run();
         }
@@ -330,7 +379,6 @@ public final class Gate {
     private void pass(Held held, Reason reason) {
         try {
             refund(Held.HEAP_BYTES);
-            livelyNanos = book.clockNanos.getAsLong();
             if (held.chunk > held.stream.released) {
                 held.stream.passed(held.chunk, reason);
             }
@@ -350,8 +398,9 @@ public final class Gate {
 
     private void finish() {
         over = true;
-        if (alarm != null) {
+        if (alarm != null && !isHolding()) {
             alarm.cancel(false);
+            alarm = null;
         }
         new ArrayList<>(streams.values()).forEach(this::end);
         refund(spentBytes);

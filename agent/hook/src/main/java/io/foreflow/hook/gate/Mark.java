@@ -7,10 +7,14 @@ import io.foreflow.hook.protocol.Events;
  * comes off from any thread, since the connection's may spend seconds in one {@code sendfile}.
  */
 final class Mark {
+    private static final int NO_ORDER = -1;
+
     private final Gate gate;
     private final Book book;
     private final Connection connection;
     private volatile int dscp;
+    private int ordered = NO_ORDER;
+    private Lease orderedUnder = Lease.NONE;
 
     Mark(Gate gate, Book book, Connection connection) {
         this.gate = gate;
@@ -18,9 +22,24 @@ final class Mark {
         this.connection = connection;
     }
 
-    synchronized void put(int wanted, Lease under) {
-        set(under.allowsMarks(book.clockNanos.getAsLong()) ? wanted : 0);
-        book.noteMarked();
+    /** From any thread. The latest order counts. */
+    synchronized void order(int wanted, Lease under) {
+        ordered = wanted;
+        orderedUnder = under;
+        if (wanted == 0 && dscp != 0) {
+            ordered = NO_ORDER;
+            set(0);
+        }
+    }
+
+    /** From the connection's thread. */
+    synchronized void obey() {
+        if (ordered != NO_ORDER) {
+            int wanted = orderedUnder.allowsMarks(book.clockNanos.getAsLong()) ? ordered : 0;
+            ordered = NO_ORDER;
+            set(wanted);
+            book.noteMarked();
+        }
     }
 
     synchronized void takeOff() {

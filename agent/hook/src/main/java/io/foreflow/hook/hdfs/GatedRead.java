@@ -9,33 +9,41 @@ import java.io.IOException;
 final class GatedRead {
     private static final long KEY = 0;
 
+    /** What all the holds of one read may come to. It leaves the thread time to wake within 4 s. */
+    private static final long PATIENCE_NANOS = 3_900_000_000L;
+
     private final BlockCall call;
     private final WaitingThread thread = new WaitingThread();
     private final Gate gate;
     private int asked;
     private boolean isHeld;
     private boolean wasHeld;
-    private boolean isOverdue;
+    private long patienceNanos = PATIENCE_NANOS;
 
     GatedRead(Book book, BlockCall call) throws IOException {
         this.call = call;
-        // HDFS has no empty reply, so the only sign of life is the next chunk.
-        gate = new Gate(book, BlockCall.FRAMEWORK, thread, request -> isHeld = false, () -> isOverdue = true);
+        gate = new Gate(book, BlockCall.FRAMEWORK, thread, request -> isHeld = false, this::signOfLife);
         gate.opened(KEY, call.chunks(), call.encode());
     }
 
     void reach(long offset) throws InterruptedException {
         while (asked <= call.chunkAt(offset)) {
-            isOverdue = false;
             isHeld = gate.holds(KEY, asked++, false, this);
             wasHeld |= isHeld;
             while (isHeld) {
-                thread.runNextTask();
-                if (isOverdue) {
-                    gate.passHeld();
+                long beganNanos = System.nanoTime();
+                thread.runNextTask(patienceNanos);
+                patienceNanos -= System.nanoTime() - beganNanos;
+                if (patienceNanos <= 0) {
+                    gate.holdNoMore();
                 }
             }
         }
+    }
+
+    /** HDFS has no empty reply, so the only one is the rest of the read. */
+    private void signOfLife() {
+        patienceNanos = 0;
     }
 
     /** Whether the agent sees to reading it. */

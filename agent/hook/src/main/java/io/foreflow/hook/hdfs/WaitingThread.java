@@ -22,13 +22,15 @@ final class WaitingThread implements Connection {
 
     private long alarmNanos;
 
-    void runNextTask() throws InterruptedException {
+    /** Gives up if none comes in time. */
+    void runNextTask(long waitNanos) throws InterruptedException {
         FutureTask<?> set = alarm;
-        if (set == null || set.isDone()) {
-            tasks.take().run();
-        } else {
-            Runnable task = tasks.poll(alarmNanos - System.nanoTime(), NANOSECONDS);
-            (task == null ? set : task).run();
+        long untilAlarmNanos = set == null || set.isDone() ? Long.MAX_VALUE : alarmNanos - System.nanoTime();
+        Runnable task = tasks.poll(Math.min(waitNanos, untilAlarmNanos), NANOSECONDS);
+        if (task != null) {
+            task.run();
+        } else if (set != null && untilAlarmNanos <= waitNanos) {
+            set.run();
         }
     }
 

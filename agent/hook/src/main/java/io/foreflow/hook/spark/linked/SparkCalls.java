@@ -2,7 +2,11 @@ package io.foreflow.hook.spark.linked;
 
 import io.foreflow.hook.gate.Gate;
 import io.foreflow.hook.protocol.Events;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.apache.spark.network.buffer.ManagedBuffer;
 
 /** Picks the calls that an agent may hear of. No other leaves the server, so neither does a login or a block. */
 final class SparkCalls {
@@ -19,34 +23,39 @@ final class SparkCalls {
 
     private SparkCalls() {}
 
-    /** Both buffers are views, and are used up. */
-    static void accepted(ByteBuffer call, ByteBuffer answer, Gate gate) {
-        if (!call.hasRemaining() || call.remaining() > Events.CALL_BYTES_MAX) {
-            return;
+    static void accepted(ManagedBuffer call, ManagedBuffer answer, Gate gate) throws IOException {
+        if (call.size() > 0 && call.size() <= Events.CALL_BYTES_MAX) {
+            // This is a view. A call that came in pieces would be copied to make one of Java's buffers.
+            ByteBuf view = (ByteBuf) call.convertToNetty();
+            try {
+                pick(view, answer, gate);
+            } finally {
+                view.release();
+            }
         }
-        byte type = call.get(call.position());
+    }
+
+    private static void pick(ByteBuf call, ManagedBuffer answer, Gate gate) throws IOException {
+        byte type = call.getByte(call.readerIndex());
         switch (type) {
             case OPEN_BLOCKS:
             case FETCH_SHUFFLE_BLOCKS:
             case FETCH_SHUFFLE_BLOCK_CHUNKS:
-                if (answer.remaining() == HANDLE_BYTES && answer.get() == STREAM_HANDLE) {
-                    gate.opened(answer.getLong(), answer.getInt(), copyOf(call));
+                if (answer.size() == HANDLE_BYTES) {
+                    ByteBuffer handle = answer.nioByteBuffer().duplicate();
+                    if (handle.get() == STREAM_HANDLE) {
+                        gate.opened(handle.getLong(), handle.getInt(), ByteBufUtil.getBytes(call));
+                    }
                 }
                 break;
             case REGISTER_EXECUTOR:
             case REMOVE_BLOCKS:
             case FINALIZE_SHUFFLE_MERGE:
             case REMOVE_SHUFFLE_MERGE:
-                gate.accepted(copyOf(call), type == REGISTER_EXECUTOR);
+                gate.accepted(ByteBufUtil.getBytes(call), type == REGISTER_EXECUTOR);
                 break;
             default:
                 break;
         }
-    }
-
-    private static byte[] copyOf(ByteBuffer call) {
-        byte[] bytes = new byte[call.remaining()];
-        call.get(bytes);
-        return bytes;
     }
 }

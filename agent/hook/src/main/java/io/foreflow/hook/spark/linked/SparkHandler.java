@@ -3,6 +3,7 @@ package io.foreflow.hook.spark.linked;
 import io.foreflow.hook.Server;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Gate;
+import io.foreflow.hook.gate.Outlet;
 import io.foreflow.hook.netty.linked.NettyConnection;
 import io.foreflow.hook.netty.linked.Progress;
 import io.foreflow.hook.netty.linked.Unmarking;
@@ -15,6 +16,9 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.network.buffer.FileSegmentManagedBuffer;
 import org.apache.spark.network.buffer.NioManagedBuffer;
 import org.apache.spark.network.protocol.AbstractResponseMessage;
@@ -37,24 +41,30 @@ final class SparkHandler extends ChannelDuplexHandler {
     private final ChunkNames names;
     private final Progress progress;
     private final Gate gate;
+    private final Outlet outlet;
 
     /** Spark answers a call before its handler returns, so nothing is kept of a client that it refuses. */
     private @Nullable RpcRequest call;
 
-    SparkHandler(Book book, ChunkNames names, Channel channel, Progress progress) {
+    SparkHandler(Book book, ChunkNames names, Channel channel, Progress progress, AtomicLong unsent, long unsentMax) {
         this.names = names;
         this.progress = progress;
         gate = new Gate(
                 book,
                 Server.SPARK,
                 new NettyConnection(channel),
-                request -> pass(channel, request),
+                this::send,
                 () -> channel.writeAndFlush(signOfLife()));
+        outlet = new Outlet(gate, unsent, unsentMax, request -> pass(channel, request));
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         Unmarking.install(context.channel(), gate);
+    }
+
+    private void send(Object request) {
+        outlet.add(request);
     }
 
     private void pass(Channel channel, Object request) {
@@ -78,7 +88,11 @@ final class SparkHandler extends ChannelDuplexHandler {
         } catch (Throwable e) {
             gate.standAside(e, message);
         }
-        context.fireChannelRead(message);
+        if (message instanceof ChunkFetchRequest || message instanceof StreamRequest) {
+            send(message);
+        } else {
+            context.fireChannelRead(message);
+        }
         call = null;
     }
 
@@ -100,6 +114,21 @@ final class SparkHandler extends ChannelDuplexHandler {
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        writeAndTell(context, message, promise);
+        if (message instanceof ChunkFetchSuccess
+                || message instanceof ChunkFetchFailure
+                || message instanceof StreamResponse
+                || message instanceof StreamFailure) {
+            promise.addListener(written -> {
+                // Otherwise Spark closes the connection.
+                if (written.isSuccess()) {
+                    outlet.sent();
+                }
+            });
+        }
+    }
+
+    private void writeAndTell(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         Object reply = message;
         Gate.Answer answer;
         long bytes = Events.FAILED;
@@ -109,7 +138,7 @@ final class SparkHandler extends ChannelDuplexHandler {
             answer = name == null ? null : gate.answering(names.stream(name), names.chunk(name));
             if (answer != null && message instanceof AbstractResponseMessage) {
                 AbstractResponseMessage success = (AbstractResponseMessage) message;
-                reply = answer.wasHeld() ? unlessDeleted(success) : success;
+                reply = answer.wasHeld() || gate.isAskedToHold() ? unlessDeleted(success) : success;
                 bytes = reply == success ? success.body().size() : Events.FAILED;
             }
         } catch (Throwable e) {
@@ -129,10 +158,7 @@ final class SparkHandler extends ChannelDuplexHandler {
         RpcRequest asked = call;
         if (asked != null && message instanceof RpcResponse && ((RpcResponse) message).requestId == asked.requestId) {
             call = null;
-            SparkCalls.accepted(
-                    asked.body().nioByteBuffer().duplicate(),
-                    ((RpcResponse) message).body().nioByteBuffer().duplicate(),
-                    gate);
+            SparkCalls.accepted(asked.body(), ((RpcResponse) message).body(), gate);
         }
     }
 
@@ -151,16 +177,26 @@ final class SparkHandler extends ChannelDuplexHandler {
 
     /**
      * Spark opens a file only after it has sent the answer's header, and can then report a missing one only by closing the
-     * connection, which other jobs' tasks share. So the one request is refused here, in Spark's own words.
+     * connection, which other jobs' tasks share. So the one request is refused here, in Spark's own words. The {@link
+     * Outlet} sees to it that this thread's next step is to open the same path, so the look adds no wait for a disk.
      */
     private static Object unlessDeleted(AbstractResponseMessage success) {
         if (success.body() instanceof FileSegmentManagedBuffer) {
             File file = ((FileSegmentManagedBuffer) success.body()).getFile();
-            if (!file.exists()) {
+            if (!file.exists() && isDeleted(file.toPath())) {
                 return success.createFailureResponse("java.io.FileNotFoundException: " + file);
             }
         }
         return success;
+    }
+
+    /**
+     * A client tries again after a closed connection, and never after a refusal. So a file counts as deleted only if its own
+     * directory says so, which that of a disk that is away, failing or shut to the server cannot.
+     */
+    private static boolean isDeleted(Path file) {
+        Path directory = file.resolveSibling(".");
+        return Files.isDirectory(directory) && Files.notExists(file) && Files.isDirectory(directory);
     }
 
     @Override
@@ -172,6 +208,7 @@ final class SparkHandler extends ChannelDuplexHandler {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        outlet.closed();
         gate.closed();
         context.fireChannelInactive();
     }

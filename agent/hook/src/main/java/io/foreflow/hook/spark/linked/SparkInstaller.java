@@ -3,8 +3,10 @@ package io.foreflow.hook.spark.linked;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.netty.linked.Progress;
 import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.spark.network.TransportContext;
+import org.apache.spark.network.util.TransportConf;
 
 /** Puts a handler between Spark's decoder and Spark's own handler, where messages are plain whatever the encryption. */
 public final class SparkInstaller implements BiConsumer<Object, Object> {
@@ -12,6 +14,7 @@ public final class SparkInstaller implements BiConsumer<Object, Object> {
 
     private final Book book;
     private final ChunkNames names;
+    private final AtomicLong unsent = new AtomicLong();
 
     public SparkInstaller(Book book) throws ReflectiveOperationException {
         this.book = book;
@@ -21,14 +24,19 @@ public final class SparkInstaller implements BiConsumer<Object, Object> {
     @Override
     public void accept(Object context, Object socket) {
         Channel channel = (Channel) socket;
+        TransportConf settings = ((TransportContext) context).getConf();
         // Clients and Spark's RPC servers are set up by the same code, and one of its overloads calls the other.
         if (channel.parent() != null
-                && ((TransportContext) context).getConf().getModuleName().equals("shuffle")
+                && settings.getModuleName().equals("shuffle")
                 && channel.pipeline().get(NAME) == null) {
             Progress progress = new Progress();
             channel.pipeline()
                     .addBefore("encoder", NAME + "-progress", progress)
-                    .addBefore("handler", NAME, new SparkHandler(book, names, channel, progress));
+                    .addBefore(
+                            "handler",
+                            NAME,
+                            new SparkHandler(
+                                    book, names, channel, progress, unsent, settings.maxChunksBeingTransferred()));
         }
     }
 }

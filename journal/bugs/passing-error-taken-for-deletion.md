@@ -1,0 +1,13 @@
+# A disk that was away for 2 s aborted a job
+
+**Found by** a model that tested Spark's connector. Plain Spark retried 8 fetches and ended right. With the hook, tasks failed to fetch and the job aborted.
+
+**Cause.** The hook refuses a fetch whose file was deleted, since Spark would close a connection that other tasks share. It took any failure of `File.exists` for a deletion.
+Spark's client tries again after a closed connection, and never after a refusal.
+
+**Fix.** A file counts as deleted only if its own directory can be searched, and lacks it. For anything else the hook leaves Spark's answer alone.
+[Requests now go to Spark one at a time](../one-answer-at-a-time.md), so the look also covers those that were released or never held.
+
+The cost: if an executor's whole directory is deleted, Spark closes the connection and the other fetches are retried, as without the hook. No path can tell that from a disk that is away.
+
+**Tests.** `FetchesIT.aDiskThatIsAwayFailsAHeldFetchInTheWayThatIsRetried` and `aFileThatIsDeletedWhileItsAnswerWaitsForTheSocketFailsNoOtherFetch`.
