@@ -29,9 +29,16 @@ record JobAccount(List<ShuffleStory> stories, Function<ShuffleStory, Optional<St
                 .limit(WORST)
                 .toList();
         List<String> lines = new ArrayList<>();
-        if (fetchingSeconds() > 0) {
-            lines.add("Fetching went on for " + seconds(fetchingSeconds())
-                    + " by the clock. If the job took far longer, look at its tasks, and not at its shuffles.");
+        double fetchingSeconds = Measured.fetchingSeconds(
+                stories.stream().map(ShuffleStory::measured).toList());
+        if (fetchingSeconds > 0) {
+            lines.add("Fetching went on for " + seconds(fetchingSeconds)
+                    + " by the clock. "
+                    + (stories.stream()
+                                    .anyMatch(story -> story.partial()
+                                            || story.measured().waits().untimedBytes() > 0)
+                            ? "It may have gone on for much longer, since agents did not time all of it."
+                            : "If the job took far longer, look at its tasks, and not at its shuffles."));
         }
         if (stories.size() > 1) {
             lines.addAll(total());
@@ -87,22 +94,6 @@ record JobAccount(List<ShuffleStory> stories, Function<ShuffleStory, Optional<St
                     + " sending. The longest:");
         }
         return lines;
-    }
-
-    /** From each shuffle's first fetch to its last. */
-    private double fetchingSeconds() {
-        List<Measured> fetched = stories.stream()
-                .map(ShuffleStory::measured)
-                .filter(shuffle -> shuffle.firstFetchMillis() > 0)
-                .sorted(Comparator.comparingLong(Measured::firstFetchMillis))
-                .toList();
-        long millis = 0;
-        long countedUntil = 0;
-        for (Measured shuffle : fetched) {
-            millis += Math.max(0, shuffle.lastFetchMillis() - Math.max(countedUntil, shuffle.firstFetchMillis()));
-            countedUntil = Math.max(countedUntil, shuffle.lastFetchMillis());
-        }
-        return millis / 1e3;
     }
 
     static String applicationIdOf(ShuffleStory story) {

@@ -38,7 +38,8 @@ class JobAccountTest {
     /** Each of the 49 was fetched for 2 s, and began a second after the last. */
     @Test
     void countsTimeInWhichSeveralShufflesWereFetchedOnce() {
-        assertThat(String.join("\n", account.lines(false))).containsSubsequence("50.0 s by the clock", "1,225.0 s");
+        assertThat(String.join("\n", account.lines(false)))
+                .containsSubsequence("50.0 s by the clock", "did not time all of it", "1,225.0 s");
     }
 
     @Test
@@ -62,6 +63,7 @@ class JobAccountTest {
                 number,
                 1000L * number,
                 1000L * number + 2000,
+                List.of(1000L * number, 1000L * number + 2000),
                 List.of(),
                 List.of(),
                 new Measured.Open(0, 0, 0, ""));

@@ -15,8 +15,7 @@ import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
-import io.foreflow.controller.planner.jobs.Nights;
-import io.foreflow.controller.planner.jobs.Savings;
+import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.watch.PageSettings;
 import io.foreflow.controller.watch.Watch;
 import io.foreflow.lab.fixtures.Ports;
@@ -85,7 +84,7 @@ class LivePageIT {
                 TOPOLOGY,
                 settings,
                 LivePageIT::nameOf,
-                new Savings(Nights.DAYS, 0),
+                Foresight.ofRules(List::of),
                 () -> CompletableFuture.completedFuture(view))) {
             server.json("/api/status", Runnable::run, () -> new HashMap<>(status))
                     .listen(Optional.of(address), Network.PLAIN, Optional.empty());

@@ -160,6 +160,20 @@ class SavingsTest {
         assertThat(night().contains("between")).isEqualTo(!contradicts && savedEachSecond > 0);
     }
 
+    @Test
+    void aJobWasFetchingOnlyWhileAFetchWasOpen() {
+        JobRun job = start("a");
+        work(50, 0);
+        AgentReport.Builder report = AgentReport.newBuilder();
+        report.addShufflesBuilder()
+                .setName(job.getId() + "/0")
+                .addAllFetchingAgeMillis(List.of(45_000L, 42_000L, 5000L, 1000L));
+        leader.reported(0, report.build(), nowMillis);
+        end(job);
+
+        assertThat(night()).containsPattern("0:00:50 +new +0:00:07");
+    }
+
     private void run(String name, int seconds, double savedEachSecond) {
         JobRun job = start(name);
         work(seconds, savedEachSecond);

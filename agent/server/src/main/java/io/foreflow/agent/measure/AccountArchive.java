@@ -1,5 +1,6 @@
 package io.foreflow.agent.measure;
 
+import io.foreflow.common.status.Spells;
 import io.foreflow.wire.SavedAccounts;
 import io.foreflow.wire.ShuffleReport;
 import java.io.IOException;
@@ -26,6 +27,12 @@ public final class AccountArchive {
     /** In a longer pause, an agent that saved nothing here may have served. */
     private static final long RESTART_MAX_MILLIS = 10_000;
 
+    /** From an agent's start until it has found the host's outputs, and the hooks have found it. */
+    private static final long STARTING_MILLIS = 5000;
+
+    private static final int RESTARTS_MAX = 8;
+
+    private final Spells restarts = new Spells(RESTARTS_MAX);
     private final Optional<Path> file;
     private final FetchMeter meter;
     private final long incarnation;
@@ -66,9 +73,14 @@ public final class AccountArchive {
                 }));
     }
 
-    /** How far back this host's accounts reach without a gap. */
+    /** How far back this host's accounts reach with no gap but those of {@link #restartAgesMillis}. */
     public long knownAgeMillis(long nowNanos) {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos - knownSinceNanos);
+    }
+
+    /** When the host served with no agent to see it, within the time that its accounts reach. See {@link Spells#ages}. */
+    public List<Long> restartAgesMillis(long nowNanos) {
+        return restarts.ages(TimeUnit.NANOSECONDS.toMillis(nowNanos));
     }
 
     /** Up to {@code limit} of the earlier agents' accounts that the leader has not been told. */
@@ -110,6 +122,7 @@ public final class AccountArchive {
                 .setSavedMillis(System.currentTimeMillis())
                 .setKnownAgeMillis(knownAgeMillis(nowNanos))
                 .setComplete(complete)
+                .addAllRestartAgeMillis(restartAgesMillis(nowNanos))
                 .addAllShuffles(Stream.concat(own, aged(inherited, nowNanos))
                         .limit(FetchMeter.SHUFFLES_MAX)
                         .toList())
@@ -123,6 +136,9 @@ public final class AccountArchive {
         inheritedNanos = thenNanos - TimeUnit.MILLISECONDS.toNanos(pauseMillis);
         if (saved.getComplete() && pauseMillis <= RESTART_MAX_MILLIS) {
             knownSinceNanos = inheritedNanos - TimeUnit.MILLISECONDS.toNanos(saved.getKnownAgeMillis());
+            long stoppedMillis = TimeUnit.NANOSECONDS.toMillis(inheritedNanos);
+            restarts.addAges(saved.getRestartAgeMillisList(), stoppedMillis);
+            restarts.add(stoppedMillis, stoppedMillis + pauseMillis + STARTING_MILLIS);
         }
     }
 
@@ -136,6 +152,8 @@ public final class AccountArchive {
                 older.setFirstFetchAgeMillis(report.getFirstFetchAgeMillis() + millis)
                         .setLastFetchAgeMillis(report.getLastFetchAgeMillis() + millis);
             }
+            older.clearFetchingAgeMillis();
+            report.getFetchingAgeMillisList().forEach(age -> older.addFetchingAgeMillis(age + millis));
             return older.build();
         });
     }

@@ -123,8 +123,7 @@ public final class FetchMeter implements Observer {
         List<ShuffleReport> reports = new ArrayList<>();
         for (ShuffleAccount account : accounts.values()) {
             if (account.unreported && reports.size() < limit) {
-                account.unreported = false;
-                reports.add(account.report(nowNanos));
+                reports.add(account.takeNews(nowNanos));
             }
         }
         return reports;
@@ -132,7 +131,7 @@ public final class FetchMeter implements Observer {
 
     /** For a leader that may have heard none of it. */
     public void reportAllAgain() {
-        accounts.values().forEach(account -> account.unreported = true);
+        accounts.values().forEach(ShuffleAccount::reportAllAgain);
     }
 
     void observed(Block block) {

@@ -1,11 +1,13 @@
 package io.foreflow.agent.measure;
 
+import io.foreflow.common.status.Spells;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** What this host has measured of one shuffle. */
 final class ShuffleAccount {
+    private static final int SPELLS_MAX = 64;
 
     final String name;
     final Totals totals = new Totals();
@@ -20,12 +22,16 @@ final class ShuffleAccount {
     boolean unreported;
 
     private final Int2LongOpenHashMap waitNanosByDisk = new Int2LongOpenHashMap(2);
+    private final Spells fetching = new Spells(SPELLS_MAX);
     private final long firstSeenNanos;
     private int reducersStarted;
     private long firstReducerNanos;
     private boolean fetched;
     private long firstFetchNanos;
     private long lastFetchNanos;
+
+    /** The leader has been told of the spells up to then. */
+    private long toldMillis = Long.MIN_VALUE;
 
     ShuffleAccount(String name, long nowNanos) {
         this.name = name;
@@ -48,13 +54,31 @@ final class ShuffleAccount {
             firstFetchNanos = nowNanos - nanos;
         }
         lastFetchNanos = nowNanos;
+        fetching.add(TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos), TimeUnit.NANOSECONDS.toMillis(nowNanos));
+    }
+
+    ShuffleReport takeNews(long nowNanos) {
+        ShuffleReport news = report(toldMillis, nowNanos);
+        unreported = false;
+        toldMillis = fetched ? TimeUnit.NANOSECONDS.toMillis(lastFetchNanos) : Long.MIN_VALUE;
+        return news;
+    }
+
+    void reportAllAgain() {
+        unreported = true;
+        toldMillis = Long.MIN_VALUE;
     }
 
     ShuffleReport report(long nowNanos) {
+        return report(Long.MIN_VALUE, nowNanos);
+    }
+
+    private ShuffleReport report(long spellsSinceMillis, long nowNanos) {
         ShuffleReport.Builder report = ShuffleReport.newBuilder()
                 .setName(name)
                 .setWrittenBytes(writtenBytes)
                 .setLoadedBytes(loadedBytes)
+                .addAllFetchingAgeMillis(fetching.agesSince(spellsSinceMillis, TimeUnit.NANOSECONDS.toMillis(nowNanos)))
                 .setOutputs(outputs)
                 .setReducersStarted(reducersStarted)
                 .setPassedThrough(passedThrough)

@@ -80,6 +80,7 @@ final class LeaderReports {
             reports.observed(Observation.newBuilder()
                     .setReport(builder.addAllShuffles(shuffles)
                             .addAllInherited(inherited)
+                            .addAllRestartAgeMillis(archive.restartAgesMillis(nowNanos))
                             .setKnownAgeMillis(archive.knownAgeMillis(nowNanos)))
                     .build());
         }

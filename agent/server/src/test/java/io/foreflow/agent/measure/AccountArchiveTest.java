@@ -92,6 +92,17 @@ class AccountArchiveTest {
     }
 
     @Test
+    void everyCleanRestartIsToldSinceTheHostServedMeanwhile() {
+        serve(1, 100);
+        serveUntilKilled(2, 100).save(600 * S);
+
+        List<Long> ages = start(3, new FetchMeter(shuffle -> false, 0)).restartAgesMillis(60 * S);
+
+        assertThat(ages).hasSize(4).endsWith(55_000L);
+        assertThat(ages.get(0)).isBetween(660_000L, 680_000L);
+    }
+
+    @Test
     void theIdleTimeBeforeAStopIsNoPause() throws IOException {
         AccountArchive idle = serveUntilKilled(1, 100);
         backdateByAMinute();

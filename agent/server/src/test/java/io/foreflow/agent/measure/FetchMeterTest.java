@@ -69,6 +69,21 @@ class FetchMeterTest {
     }
 
     @Test
+    void aLeaderIsToldOfEachSpellOfFetchingOnce() {
+        connection.arrived(block(0), false, 0).ended(100, false, S);
+        assertThat(meter.takeUnreported(10, 2 * S).get(0).getFetchingAgeMillisList())
+                .containsExactly(2000L, 1000L);
+
+        connection.arrived(block(0), false, 41 * S).ended(100, false, 42 * S);
+        assertThat(meter.takeUnreported(10, 42 * S).get(0).getFetchingAgeMillisList())
+                .containsExactly(41_000L, 41_000L, 1000L, 0L);
+
+        meter.reportAllAgain();
+        assertThat(meter.takeUnreported(10, 42 * S).get(0).getFetchingAgeMillisList())
+                .containsExactly(42_000L, 41_000L, 1000L, 0L);
+    }
+
+    @Test
     void aHoldShowsWhileItLastsAndFadesAfterwards() {
         FetchTiming held = connection.arrived(block(0), true, 0);
         assertThat(meter.sample(6 * S).getHoldLongestMillis()).isEqualTo(6000);

@@ -85,7 +85,7 @@ public final class ControllerNode implements AutoCloseable {
                 topology,
                 config.page().orLinkingTo(config.replica().peers(), config.status()),
                 foresight::nameOf,
-                foresight.savings(),
+                foresight,
                 () -> CompletableFuture.supplyAsync(server.controller()::viewPlan, server::onPlanningThread));
         server.controller().onAgentReport(watch::reported);
         // Before the replica starts, so that one whose port is taken never stands for election.

@@ -113,7 +113,7 @@ record Explanation(
         }
         List<String> sentences = new ArrayList<>();
         Traffic traffic = shuffle.traffic();
-        String span = seconds((shuffle.lastFetchMillis() - shuffle.firstFetchMillis()) / 1e3);
+        String span = seconds(Measured.fetchingSeconds(List.of(shuffle)));
         if (traffic.encryptedBytes() > 0) {
             sentences.add("Agents passed on " + bytes(traffic.encryptedBytes()) + " over encrypted connections in "
                     + span + ". They cannot see those requests, so none was held or put in order.");

@@ -1,8 +1,11 @@
 package io.foreflow.controller.watch;
 
+import io.foreflow.common.status.Spells;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One shuffle's measurements, added up over its hosts. Times are milliseconds since 1970, by the leader's clock.
@@ -15,6 +18,7 @@ import java.util.List;
  * @param loadedBytes what agents had the disks read ahead, whether or not they saw it fetched
  * @param firstReducerMillis when its first reducer started, or 0
  * @param firstFetchMillis 0, like {@code lastFetchMillis}, before the first fetch
+ * @param fetchingMillis the start and end of each spell in which a fetch was open
  * @param slowestDisks of each host the disk that reducers waited for the longest, and of those the worst few
  * @param slowestSenders the hosts at which reducers spent the longest waiting for the network or themselves
  * @param open reducers with a fetch open now
@@ -32,9 +36,15 @@ public record Measured(
         long firstReducerMillis,
         long firstFetchMillis,
         long lastFetchMillis,
+        List<Long> fetchingMillis,
         List<Place> slowestDisks,
         List<Place> slowestSenders,
         Open open) {
+
+    public Measured {
+        // A leader of 0.3.0 gives none.
+        fetchingMillis = Objects.requireNonNullElse(fetchingMillis, List.of(firstFetchMillis, lastFetchMillis));
+    }
 
     /** For how long reducers waited at a host, or at one of its disks. */
     public record Place(int host, String name, double seconds) {}
@@ -46,6 +56,15 @@ public record Measured(
         int total() {
             return held + reading + sending;
         }
+    }
+
+    /** For how long a fetch of any of these was open. */
+    public static double fetchingSeconds(List<Measured> shuffles) {
+        Spells all = new Spells(Integer.MAX_VALUE);
+        shuffles.stream()
+                .sorted(Comparator.comparingLong(Measured::firstFetchMillis))
+                .forEach(shuffle -> all.addAll(shuffle.fetchingMillis));
+        return all.seconds();
     }
 
     long activeMillis() {

@@ -1,5 +1,6 @@
 package io.foreflow.controller.watch;
 
+import io.foreflow.common.status.Spells;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.controller.watch.Measured.Open;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShuffleTally {
     private static final int PLACES_MAX = 3;
+    private static final int SPELLS_MAX = 256;
 
     /** Every report tells of open fetches, so word of them that is this much overdue is from an agent that has gone. */
     private static final long OPEN_MILLIS = 3000;
@@ -57,6 +59,7 @@ final class ShuffleTally {
 
     private final IntFunction<String> hostNames;
     private final BitSet cutShortForGood = new BitSet();
+    private final Spells fetching = new Spells(SPELLS_MAX);
     private boolean passedThrough;
     private long firstSeenMillis = Long.MAX_VALUE;
     private long firstReducerMillis;
@@ -133,6 +136,7 @@ final class ShuffleTally {
             firstFetchMillis = earlierOf(firstFetchMillis, nowMillis - report.getFirstFetchAgeMillis());
             lastFetchMillis = Math.max(lastFetchMillis, nowMillis - report.getLastFetchAgeMillis());
         }
+        fetching.addFetches(report, nowMillis);
         sum = null;
         return part;
     }
@@ -213,6 +217,7 @@ final class ShuffleTally {
                 firstReducerMillis,
                 firstFetchMillis,
                 lastFetchMillis,
+                fetching.bounds(),
                 longest(all, Part::slowestDiskS, true),
                 longest(all, part -> part.waits.sendingS(), false),
                 new Open(

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.status.Spells;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.watch.ShuffleStory.State;
 import io.foreflow.protocol.Protocol;
@@ -22,7 +23,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Collects agents' reports into each shuffle's {@link ShuffleStory}. One thread owns it, and it is not replicated. */
 final class Stories {
@@ -37,14 +40,20 @@ final class Stories {
     /** From when an agent's report was due to the first plan without it: a session's silence and a plan's period. */
     private static final long UNNOTICED_MILLIS = Protocol.SESSION_SILENCE_NANOS / 1_000_000 + 1000;
 
+    private static final int RESTARTS_MAX = 16;
+
+    /** An id's last number from its fourth digit on. With four digits it is whole, and no part of a longer one. */
+    private static final Pattern END_OF_ID = Pattern.compile("(?<=[_-]\\d{3})\\d+$");
+
     private record Planned(String tenant, int place) {
         static final Planned NONE = new Planned("", 0);
     }
 
-    /** A host's latest agent, how far back its accounts reach without a gap, and until when the one before had reported. */
-    private record Accounts(long incarnation, long sinceMillis, long toldBeforeMillis) {
+    /** A host's latest agent, how far back its accounts reach with no gap but clean restarts, and until when the one before had reported. */
+    private record Accounts(long incarnation, long sinceMillis, long toldBeforeMillis, Spells restarts) {
         boolean haveGapDuring(Life life) {
-            return Math.max(toldBeforeMillis, life.fromMillis) < Math.min(sinceMillis, life.untilMillis);
+            return Math.max(toldBeforeMillis, life.fromMillis) < Math.min(sinceMillis, life.untilMillis)
+                    || restarts.secondsWithin(life.fromMillis, life.untilMillis) > 0;
         }
     }
 
@@ -104,7 +113,7 @@ final class Stories {
     void take(int host, AgentReport report, long nowMillis) {
         long knownAgeMillis = report.getKnownAgeMillis();
         knownSinceMillis.merge(host, nowMillis - knownAgeMillis, Math::min);
-        noteAccounts(host, report.getIncarnation(), nowMillis - knownAgeMillis, nowMillis);
+        noteAccounts(host, report, nowMillis);
         noteUnreadable(host, report.getFilesUnreadable(), nowMillis);
         heardSinceMillis = Math.min(heardSinceMillis, nowMillis);
         for (ShuffleReport shuffle : report.getShufflesList()) {
@@ -122,6 +131,9 @@ final class Stories {
     void take(PlanView view, long nowMillis) {
         absentHosts = Set.copyOf(view.absentHosts());
         absentHosts.forEach(host -> missedMillis.putIfAbsent(host, nowMillis));
+        unreadable.keySet().stream()
+                .filter(host -> topology.hosts().get(host).retired())
+                .forEach(host -> missedMillis.putIfAbsent(host, nowMillis));
         planned = IntStream.range(0, view.shuffles().size())
                 .boxed()
                 .collect(toMap(
@@ -162,7 +174,7 @@ final class Stories {
     List<ShuffleStory> matching(String text, int limit, long nowMillis) {
         String wanted = text.toLowerCase(Locale.ROOT);
         return tallies.entrySet().stream()
-                .filter(entry -> searchable(entry.getKey()).contains(wanted))
+                .filter(entry -> answersTo(entry.getKey(), wanted))
                 .map(entry -> find(entry.getKey(), entry.getValue(), nowMillis))
                 .sorted(Comparator.comparing((Found found) -> !found.fetching)
                         .thenComparingLong(
@@ -173,7 +185,8 @@ final class Stories {
                 .toList();
     }
 
-    private void noteAccounts(int host, long incarnation, long sinceMillis, long nowMillis) {
+    private void noteAccounts(int host, AgentReport report, long nowMillis) {
+        long incarnation = report.getIncarnation();
         Accounts before = latestAccounts.get(host);
         long toldBeforeMillis = toldUntilMillis(host, nowMillis);
         if (before != null && before.incarnation == incarnation) {
@@ -183,7 +196,10 @@ final class Stories {
                     .filter(tally -> before.haveGapDuring(Life.of(tally, nowMillis)))
                     .forEach(tally -> tally.doubt(host));
         }
-        latestAccounts.put(host, new Accounts(incarnation, sinceMillis, toldBeforeMillis));
+        Spells restarts = new Spells(RESTARTS_MAX);
+        restarts.addAges(report.getRestartAgeMillisList(), nowMillis);
+        latestAccounts.put(
+                host, new Accounts(incarnation, nowMillis - report.getKnownAgeMillis(), toldBeforeMillis, restarts));
         missedMillis.remove(host);
     }
 
@@ -199,9 +215,14 @@ final class Stories {
     private List<String> unreadableHosts(Found found, long nowMillis) {
         Life life = Life.of(found.tally, nowMillis);
         return unreadable.entrySet().stream()
-                .filter(host -> host.getValue().overlaps(life))
+                .filter(host -> host.getValue().overlaps(life) && !hadLeftBy(host.getKey(), life.fromMillis))
                 .map(host -> topology.hosts().get(host.getKey()).name())
                 .toList();
+    }
+
+    private boolean hadLeftBy(int host, long millis) {
+        return (absentHosts.contains(host) || topology.hosts().get(host).retired())
+                && missedMillis.getOrDefault(host, Long.MAX_VALUE) <= millis;
     }
 
     private long reportMillis() {
@@ -257,13 +278,26 @@ final class Stories {
             Accounts latest = Objects.requireNonNull(latestAccounts.get(run.host()));
             return latest.incarnation == run.incarnation()
                     ? absentHosts.contains(run.host())
-                    : latest.sinceMillis > shuffle.firstSeenMillis();
+                    : latest.sinceMillis > shuffle.firstSeenMillis()
+                            || latest.restarts.secondsWithin(shuffle.firstSeenMillis(), Long.MAX_VALUE) > 0;
         });
     }
 
-    private String searchable(String name) {
-        return String.join("\n", name, names.apply(Shuffle.applicationOf(name)), planOf(name).tenant)
-                .toLowerCase(Locale.ROOT);
+    private boolean answersTo(String name, String wanted) {
+        String application = Shuffle.applicationOf(name);
+        String number = name.substring(application.length()).toLowerCase(Locale.ROOT);
+        return (names.apply(application) + "\n" + planOf(name).tenant)
+                        .toLowerCase(Locale.ROOT)
+                        .contains(wanted)
+                || Stream.of(application, Shuffle.listedId(application))
+                        .map(id -> id.toLowerCase(Locale.ROOT))
+                        .anyMatch(id -> (id + number).contains(wanted)
+                                && (!id.contains(wanted)
+                                        || id.endsWith(wanted)
+                                        || END_OF_ID
+                                                .matcher(id)
+                                                .replaceFirst("")
+                                                .contains(wanted)));
     }
 
     private static Found find(String name, ShuffleTally tally, long nowMillis) {

@@ -8,7 +8,7 @@ import io.foreflow.common.status.Page;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.PlanView;
-import io.foreflow.controller.planner.jobs.Savings;
+import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.wire.AgentReport;
 import java.time.Instant;
 import java.util.BitSet;
@@ -35,7 +35,7 @@ public final class Watch implements AutoCloseable {
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
     private final LinkFaults links = new LinkFaults();
     private final Stories stories;
-    private final Savings savings;
+    private final Foresight foresight;
     private final Map<Integer, AgentReport> reports = new HashMap<>();
     private Topology topology;
     private Optional<PlanView> latest = Optional.empty();
@@ -46,11 +46,11 @@ public final class Watch implements AutoCloseable {
             Topology topology,
             PageSettings settings,
             UnaryOperator<String> names,
-            Savings savings,
+            Foresight foresight,
             Supplier<CompletableFuture<Optional<PlanView>>> sampler) {
         this.topology = topology;
         this.sampler = sampler;
-        this.savings = savings;
+        this.foresight = foresight;
         this.stories = new Stories(topology, names, links);
         Map<String, Object> data = Map.of(
                 "controllers",
@@ -74,7 +74,7 @@ public final class Watch implements AutoCloseable {
         thread.execute(() -> {
             reports.put(host, report.toBuilder().clearShuffles().build());
             stories.take(host, report, nowMillis);
-            savings.take(host, report, nowMillis);
+            foresight.reported(host, report, nowMillis);
         });
     }
 
@@ -106,7 +106,7 @@ public final class Watch implements AutoCloseable {
                 plan,
                 stories.size(),
                 stories.countFetching(now.toEpochMilli()),
-                savings.tonight(now.toEpochMilli()));
+                foresight.savings().tonight(now.toEpochMilli()));
     }
 
     /** Those in trouble come first, so that a limit does not hide them. */
@@ -155,7 +155,7 @@ public final class Watch implements AutoCloseable {
             BitSet connected = new BitSet();
             topology.serving().forEach(connected::set);
             plan.absentHosts().forEach(connected::clear);
-            savings.setConnected(connected::get, nowMillis);
+            foresight.savings().setConnected(connected::get, nowMillis);
         });
     }
 

@@ -330,6 +330,64 @@ class StoriesTest {
         assertThat(text().contains("Whatever h1 served may be missing")).isEqualTo(named);
     }
 
+    @Test
+    void timeInWhichNoHostHadAFetchOpenIsNoFetching() {
+        TrafficCounts.Builder traffic = TrafficCounts.newBuilder().setManagedBytes(500);
+        report(0, 1, fetched(traffic).addAllFetchingAgeMillis(List.of(15_000L, 14_000L, 6000L, 5000L)));
+        report(1, 1, fetched(traffic).addAllFetchingAgeMillis(List.of(14_500L, 13_500L)));
+
+        assertThat(text()).contains("fetched in 2.5 s");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, true", "0, 1, true", "0, 0, false"})
+    void namesAHostThatRestartedCleanlyWhileTheShuffleCouldBeFetched(int holder, int outputs, boolean named) {
+        beginTerm();
+        report(
+                holder,
+                1,
+                fetched(TrafficCounts.newBuilder().setManagedBytes(600)).setOutputs(outputs));
+        nowMillis += 60_000;
+
+        stories.take(
+                1,
+                AgentReport.newBuilder()
+                        .setIncarnation(2)
+                        .setKnownAgeMillis(600_000)
+                        .addAllRestartAgeMillis(List.of(40_000L, 38_000L))
+                        .build(),
+                nowMillis);
+
+        assertThat(text().contains("Whatever h1 served may be missing")).isEqualTo(named);
+    }
+
+    @Test
+    void aHostThatCouldNotReadItsFilesIsNotBlamedOnceItHasGone() {
+        stories.take(1, AgentReport.newBuilder().setFilesUnreadable(true).build(), nowMillis);
+        stories.take(planWithout(List.of(1)), nowMillis);
+        nowMillis += 60_000;
+        report(0, 1, written());
+
+        assertThat(text()).doesNotContain("could not read");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "application_1799_1000, job_1799_1000/0",
+        "JOB_1799_1000, job_1799_1000/0",
+        "_1000, job_1799_1000/0",
+        "application_1799_10000/0, job_1799_10000/0",
+        "_1799, job_1799_1000/0 job_1799_10000/0"
+    })
+    void aJobIsFoundByEitherIdAndNotByAShorterOne(String text, String found) {
+        report(0, 1, written().setName("job_1799_1000/0"));
+        report(0, 1, written().setName("job_1799_10000/0"));
+
+        assertThat(stories.matching(text, 9, nowMillis))
+                .extracting(ShuffleStory::name)
+                .containsExactly(found.split(" "));
+    }
+
     private void fetchWhileHostOneIsAway() {
         beginTerm();
         stories.take(planWithout(List.of(1)), nowMillis);

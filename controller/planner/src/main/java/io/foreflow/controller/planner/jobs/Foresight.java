@@ -3,6 +3,7 @@ package io.foreflow.controller.planner.jobs;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
+import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.time.Duration;
@@ -39,6 +40,7 @@ public final class Foresight {
     private final Survey survey;
     private final Listings listings;
     private final Savings savings;
+    private final FetchTimes fetchTimes = new FetchTimes();
     /** The planner's. */
     private final MatchedRules matched = new MatchedRules();
 
@@ -55,7 +57,7 @@ public final class Foresight {
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(wallMillis.getAsLong());
         savings = new Savings(nights, wallMillis.getAsLong());
-        listings = new Listings(log, nights, run -> savings.completed(times.completed(run)));
+        listings = new Listings(log, nights, run -> fetchTimes.completed(savings.completed(times.completed(run))));
         survey = new Survey(log, nights, rules, wallMillis.getAsLong());
     }
 
@@ -83,6 +85,11 @@ public final class Foresight {
     /** The same for a log that was saved at some time. */
     public Optional<RunLogChange> newsInSaved(RunLogChange saved) {
         return listings.newsInSaved(saved, wallMillis.getAsLong());
+    }
+
+    public void reported(int host, AgentReport report, long nowMillis) {
+        savings.take(host, report, nowMillis);
+        fetchTimes.take(report, nowMillis);
     }
 
     public Savings savings() {

@@ -39,7 +39,7 @@ public record NightReport(
      * @param endMillis 0 if it has not ended
      * @param unlisted its failure is only assumed, because no source lists it any more
      * @param longLived it is a server's or a stream's, or outlasted a night
-     * @param fetchSeconds how long its shuffles were being fetched, or 0 if that was not watched
+     * @param fetchSeconds for how long a fetch of it was open, or 0 if that was not watched
      * @param usualSeconds its median on the nights before, or 0 if it is new
      */
     public record Run(
@@ -108,9 +108,11 @@ public record NightReport(
                 run.getFailed(),
                 run.getFailed() && !RunLog.isSettled(run),
                 longLived.includes(run),
-                run.getShufflesList().stream()
-                        .mapToDouble(ShuffleStep::getFetchSeconds)
-                        .sum(),
+                run.hasFetchingSeconds()
+                        ? run.getFetchingSeconds()
+                        : run.getShufflesList().stream()
+                                .mapToDouble(ShuffleStep::getFetchSeconds)
+                                .sum(),
                 usualSeconds.getOrDefault(run, 0.0));
         Earlier span = spanOf(night, longLived);
         Map<Identity, JobRun> identified = withTonight.join().identify(night);

@@ -124,7 +124,8 @@ public final class RunLog {
     synchronized boolean lacksMeasuresOf(JobRun run) {
         return withSameOutcome(run)
                 .filter(held -> (held.getShufflesCount() == 0 && run.getShufflesCount() > 0)
-                        || (!held.hasSaving() && run.hasSaving()))
+                        || (!held.hasSaving() && run.hasSaving())
+                        || (!held.hasFetchingSeconds() && run.hasFetchingSeconds()))
                 .isPresent();
     }
 
@@ -134,6 +135,9 @@ public final class RunLog {
         withSameOutcome(run).ifPresent(held -> {
             if (held.getShufflesCount() > 0) {
                 whole.clearShuffles().addAllShuffles(held.getShufflesList());
+            }
+            if (held.hasFetchingSeconds()) {
+                whole.setFetchingSeconds(held.getFetchingSeconds());
             }
             if (held.hasSaving()) {
                 whole.setSaving(held.getSaving());

@@ -1,0 +1,111 @@
+package io.foreflow.common.status;
+
+import io.foreflow.wire.ShuffleReport;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The times during which something went on, in milliseconds. One thread at a time may use it. */
+public final class Spells {
+    /** Hosts' reports do not date a moment much more exactly. */
+    private static final long PAUSE_MIN_MILLIS = 250;
+
+    private final int countMax;
+
+    /** Each spell's start and end, ascending. */
+    private final LongArrayList bounds = new LongArrayList(0);
+
+    /** Beyond so many spells, the shortest pause between two is forgotten. */
+    public Spells(int countMax) {
+        this.countMax = countMax;
+    }
+
+    /** It is quickest in the order of time. */
+    public void add(long fromMillis, long untilMillis) {
+        int end = bounds.size();
+        while (end > 0 && bounds.getLong(end - 2) - untilMillis >= PAUSE_MIN_MILLIS) {
+            end -= 2;
+        }
+        int first = end;
+        while (first > 0 && fromMillis - bounds.getLong(first - 1) < PAUSE_MIN_MILLIS) {
+            first -= 2;
+        }
+        if (first < end) {
+            bounds.set(first, Math.min(fromMillis, bounds.getLong(first)));
+            bounds.set(end - 1, Math.max(untilMillis, bounds.getLong(end - 1)));
+            bounds.removeElements(first + 1, end - 1);
+            return;
+        }
+        bounds.add(first, fromMillis);
+        bounds.add(first + 1, untilMillis);
+        if (bounds.size() / 2 > countMax) {
+            forgetShortestPause();
+        }
+    }
+
+    /** Takes what {@link #bounds} gives. */
+    public void addAll(List<Long> more) {
+        for (int at = 1; at < more.size(); at += 2) {
+            add(more.get(at - 1), more.get(at));
+        }
+    }
+
+    /** Takes what {@link #ages} gives, by any clock. */
+    public void addAges(List<Long> ages, long nowMillis) {
+        addAll(ages.stream().map(age -> nowMillis - age).toList());
+    }
+
+    /** An agent that tells of no pauses, as those of 0.3.0 and their saved accounts do, is taken to have had none. */
+    public void addFetches(ShuffleReport report, long nowMillis) {
+        if (report.getFetchingAgeMillisCount() > 0) {
+            addAges(report.getFetchingAgeMillisList(), nowMillis);
+        } else if (report.hasFirstFetchAgeMillis()) {
+            add(nowMillis - report.getFirstFetchAgeMillis(), nowMillis - report.getLastFetchAgeMillis());
+        }
+    }
+
+    /** Each spell's start and end, ascending. */
+    public List<Long> bounds() {
+        return List.copyOf(bounds);
+    }
+
+    /** How long ago each spell began and ended. */
+    public List<Long> ages(long nowMillis) {
+        return agesSince(Long.MIN_VALUE, nowMillis);
+    }
+
+    /** The same, less all that was before a moment. */
+    public List<Long> agesSince(long sinceMillis, long nowMillis) {
+        return IntStream.range(0, bounds.size())
+                .filter(at -> bounds.getLong(at | 1) >= sinceMillis)
+                .mapToObj(at -> Math.max(0, nowMillis - Math.max(sinceMillis, bounds.getLong(at))))
+                .toList();
+    }
+
+    public double seconds() {
+        return secondsWithin(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    public double secondsWithin(long fromMillis, long untilMillis) {
+        long millis = 0;
+        for (int at = 0; at < bounds.size(); at += 2) {
+            millis += Math.max(
+                    0, Math.min(untilMillis, bounds.getLong(at + 1)) - Math.max(fromMillis, bounds.getLong(at)));
+        }
+        return millis / 1e3;
+    }
+
+    private void forgetShortestPause() {
+        int shortest = 1;
+        for (int at = 3; at + 1 < bounds.size(); at += 2) {
+            if (pauseMillis(at) < pauseMillis(shortest)) {
+                shortest = at;
+            }
+        }
+        bounds.removeElements(shortest, shortest + 2);
+    }
+
+    private long pauseMillis(int after) {
+        return bounds.getLong(after + 1) - bounds.getLong(after);
+    }
+}
