@@ -22,9 +22,18 @@ public final class ProcessState {
 
     /** How long the calling thread has ever been ready to run and had no core, or 0 if Linux does not count that. */
     public static long coreWaitNanos() {
+        return scheduledNanos(1);
+    }
+
+    /** How long the calling thread has ever had a core, or 0 if Linux does not count that. */
+    public static long runningNanos() {
+        return scheduledNanos(0);
+    }
+
+    private static long scheduledNanos(int column) {
         try {
             return Long.parseLong(
-                    Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1)[1]);
+                    Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1)[column]);
         } catch (IOException uncounted) {
             return 0;
         }

@@ -111,7 +111,7 @@ final class DiskTurns implements DiskGate.Valve {
 
     @Override
     public boolean load(DiskGate gate, @Nullable Read waiter, long nowNanos) {
-        if (!readAhead.enabled || cache.budget.isSpent() || gate.loadFailed || fetches.isMemoryWanted()) {
+        if (!readAhead.enabled || cache.budget.isSpent() || gate.loadExpired || fetches.isMemoryWanted()) {
             return false;
         }
 
@@ -166,7 +166,7 @@ final class DiskTurns implements DiskGate.Valve {
         while (inventory.mayTasksReadFiles()
                 && !cache.budget.isSpent()
                 && gate.takesAnotherLoad()
-                && !gate.loadFailed
+                && !gate.loadExpired
                 && !fetches.isMemoryWanted()
                 && !gate.isTight
                 && !gate.wasOverdueLately()) {

@@ -151,6 +151,10 @@ public final class RunningHost extends CacheHost {
             return heldNanos >= 0;
         }
 
+        public boolean isReadInRuns() {
+            return read != null && read.window != null;
+        }
+
         public double heldSeconds() {
             return (double) (isReleased() ? heldNanos : nowNanos - askedNanos) / SECOND;
         }
@@ -196,6 +200,11 @@ public final class RunningHost extends CacheHost {
 
     public final PerDisk<Disk> disks = new PerDisk<>(disk -> new Disk());
     public final List<Reader> readers = new ArrayList<>();
+
+    /** Their loads fail, and cost the disk nothing. */
+    public final Set<MapOutput> unloadable = new LinkedHashSet<>();
+
+    private final Deque<Runnable> failures = new ArrayDeque<>();
     /** The longest that a fetch has been held while its connection was free and its disk idle. */
     long heldInVainNanos;
 
@@ -225,6 +234,9 @@ public final class RunningHost extends CacheHost {
     public void step() {
         scheduler.advance(nowNanos);
         nowNanos += STEP_NANOS;
+        for (int left = failures.size(); left > 0; left--) {
+            failures.remove().run();
+        }
         disks.all().forEach(disk -> disk.step(nowNanos));
         scheduler.advance(nowNanos);
         readers.forEach(Reader::step);
@@ -288,6 +300,10 @@ public final class RunningHost extends CacheHost {
         assertThat(scheduler.cachedBytes()).as("memory").isLessThanOrEqualTo(Math.max(0, memoryBytes));
         Block range = load.range();
         assertThat(range.firstPartition()).isNotNegative().isLessThan(range.endPartition());
+        if (unloadable.contains(range.output())) {
+            failures.add(() -> scheduler.loadEnded(load, Load.Outcome.FAILED, nowNanos));
+            return;
+        }
         loaded.add(range);
         disks.of(range.output().disk())
                 .read(load, range.sizeBytes(), () -> scheduler.loadEnded(load, Load.Outcome.FROM_DISK, nowNanos));
@@ -295,6 +311,10 @@ public final class RunningHost extends CacheHost {
 
     @Override
     public void readOn(ReadOn run) {
+        if (unloadable.contains(run.output())) {
+            failures.add(() -> scheduler.readOnEnded(run, Load.Outcome.FAILED, nowNanos));
+            return;
+        }
         Disk disk = disks.of(run.output().disk());
         Runnable ended = () -> scheduler.readOnEnded(run, disk.outcome(), nowNanos);
         if (run.read == null) {

@@ -20,6 +20,7 @@ import io.foreflow.agent.session.AgentLoop;
 import io.foreflow.agent.session.ConnectionHistory;
 import io.foreflow.agent.session.FetchCounts;
 import io.foreflow.agent.session.GuidedActs;
+import io.foreflow.agent.session.LoopDelay;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
@@ -39,7 +40,6 @@ import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
-import io.foreflow.linux.ProcessState;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.client.AgentClient;
 import io.foreflow.wire.Advice;
@@ -56,7 +56,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -151,11 +150,8 @@ final class Agent {
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
         Tables tables =
                 Tables.ofThisHost(session, timers, cache, config.scheduler().readAhead(), statusServer.metrics());
-        // An operator's limit on streams stands, however slow the agent is.
-        LongSupplier coreWaitNanos =
-                config.scheduler().streamsPerDisk().isPresent() ? () -> 0 : ProcessState::coreWaitNanos;
-        this.hooks =
-                new Hooks(session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3, coreWaitNanos);
+        this.hooks = new Hooks(
+                session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3, LoopDelay.ofCallingThread());
         this.serviceLog = config.serviceLog().map(file -> new ServiceLog(file, hooks));
         this.fileAccess = new FileAccess(AgentUser.ofThisProcess(), hooks::servers);
         paths.follow(topology);

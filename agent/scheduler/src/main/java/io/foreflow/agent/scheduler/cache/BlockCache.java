@@ -387,9 +387,11 @@ public final class BlockCache {
     /** A reducer has had these blocks. Those that another fetch has asked for stay. */
     public void served(LocalOutput output, int first, int end) {
         Blocks blocks = Blocks.of(output);
-        for (int partition = first; partition < end; partition++) {
-            blocks.done.set(partition, !output.isAskedFor(partition));
-        }
+        blocks.done.set(first, end);
+        output.forEachAsked(
+                first,
+                end,
+                other -> blocks.done.clear(Math.max(first, other.firstPartition), Math.min(end, other.endPartition)));
         budget.spend(end - first);
         long bytes = free(output, first, end, blocks.done::get);
         usedBytes += bytes;
@@ -460,6 +462,9 @@ public final class BlockCache {
     }
 
     private void charge(LocalOutput output, int partition, long bytes) {
+        if (bytes == 0) {
+            return;
+        }
         LocalShuffle shuffle = output.shuffle;
         heldBytes += bytes;
         shuffle.heldBytes += bytes;

@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 
 /** Puts reads into the kernel's queues, and tells the gates and the cache's book how each has ended. */
 public final class Loads {
+    private static final long RETRY_NANOS = 1_000_000_000;
+
     private final HostScheduler.Actions actions;
     private final BlockCache cache;
     private final Evictions evictions;
@@ -27,6 +29,9 @@ public final class Loads {
 
     /** When each is taken to have failed. */
     private final Reference2LongMap<DiskStream> inFlight = new Reference2LongLinkedOpenHashMap<>();
+
+    /** When each file that is left to its server for now may be tried again, soonest first. */
+    private final Reference2LongLinkedOpenHashMap<LocalOutput> retryNanos = new Reference2LongLinkedOpenHashMap<>();
 
     public long expired;
 
@@ -76,6 +81,10 @@ public final class Loads {
         if (wasInFlight) {
             read.output.shuffle.diskBytes -= outcome == Load.Outcome.FROM_DISK ? 0 : read.sizeBytes;
             gates.touch(read.output.disk).loadEnded(read, outcome, nowNanos);
+            if (outcome == Load.Outcome.FAILED) {
+                read.output.hasFailedLately = true;
+                retryNanos.putAndMoveToLast(read.output, nowNanos + RETRY_NANOS);
+            }
         }
         if (read instanceof CacheRead load) {
             book(load, outcome, nowNanos);
@@ -89,10 +98,15 @@ public final class Loads {
 
     /** Call it about once a second. */
     public void expire(long nowNanos) {
+        while (!retryNanos.isEmpty() && nowNanos - retryNanos.getLong(retryNanos.firstKey()) >= 0) {
+            retryNanos.firstKey().hasFailedLately = false;
+            retryNanos.removeFirstLong();
+        }
         for (DiskStream read : inFlight.keySet().stream()
                 .filter(one -> nowNanos - inFlight.getLong(one) >= 0)
                 .toList()) {
             expired++;
+            gates.of(read.output.disk).loadExpired = true;
             ended(read, Load.Outcome.FAILED, nowNanos);
         }
     }

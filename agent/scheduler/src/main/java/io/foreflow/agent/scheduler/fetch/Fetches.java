@@ -119,7 +119,10 @@ public final class Fetches {
         read.activeNanos = bytes > 0 ? nowNanos : read.activeNanos;
         if (read.stage == Read.Stage.RUNNING) {
             gates.progressed(read, bytes, nowNanos);
-            if (bytes > 0 && read.reachedLastLimit && readAhead.isLong(read) && longReads.adopt(read, nowNanos)) {
+            if (bytes > 0
+                    && (read.reachedLastLimit || gates.of(read.output.disk).isCrowdedBy(read))
+                    && readAhead.isLong(read)
+                    && longReads.adopt(read, read.reachedLastLimit, nowNanos)) {
                 leaveGate(read, false, nowNanos);
                 moveTo(read, Read.Stage.CACHED);
                 steerer.sendingFromCache(read);

@@ -40,9 +40,6 @@ public final class DiskGate {
     /** A stream crawls if it sends less than this many of the smallest large fetches, or 4 MB by default. */
     static final int CRAWL_FETCHES_PER_SECOND = 4;
 
-    /** Even a disk with too many streams gives this part of its rate. */
-    private static final double COLLAPSED_SHARE = 0.25;
-
     /** For how long a fetch waits behind streams that are not using the disk. */
     private static final long UNUSED_NANOS = 2_000_000_000L;
 
@@ -65,6 +62,7 @@ public final class DiskGate {
     public final KernelQueue kernel;
     public final int disk;
     private final DiskMeter meter;
+    private final Idleness idleness;
     private final Stalls stalls;
     private final Pacing pacing;
     private final Valve valve;
@@ -90,13 +88,16 @@ public final class DiskGate {
     private long silenceNanos = UNUSED_NANOS;
     /** Something has happened since the last decision. */
     boolean undecided;
-    /** A load has failed since the last tick, and so would the next. */
-    public boolean loadFailed;
+    /** A load has been given up for hung since the last tick, and so would the next be. */
+    public boolean loadExpired;
 
     /** See {@link ShortRuns#judge}. */
     public boolean isTight;
 
     private int overdueTicks;
+
+    /** As of the last tick. */
+    private boolean isCrowded;
 
     DiskGate(
             int disk,
@@ -111,6 +112,7 @@ public final class DiskGate {
                 nicBytesPerSecond,
                 settings.largeFetch().bytes());
         this.meter = new DiskMeter(profile);
+        this.idleness = new Idleness(profile, () -> actions.deviceBytes(disk), settings.readAhead());
         this.firstCome = settings.alone() == Alone.PLAIN;
         this.mayOverfill = settings.streamsPerDisk().isEmpty();
         this.stalls = new Stalls(
@@ -132,6 +134,7 @@ public final class DiskGate {
         running.add(stream);
         if (stream instanceof Read read) {
             Stalls.mark(read, nowNanos);
+            read.turn.leavesDiskIdle = idleness.isIdle();
         } else {
             loads++;
             loadingBytes += stream.sizeBytes;
@@ -145,6 +148,7 @@ public final class DiskGate {
             return false;
         }
         gave(nowNanos);
+        idleness.sent(bytes);
         boolean resumed = stalls.progressed(read, nowNanos);
         if (resumed) {
             running.add(read);
@@ -175,7 +179,6 @@ public final class DiskGate {
     public void loadEnded(DiskStream load, Load.Outcome outcome, long nowNanos) {
         loads--;
         loadingBytes -= load.sizeBytes;
-        loadFailed |= outcome == Load.Outcome.FAILED;
         kernel.ended(load.sizeBytes, outcome, nowNanos);
         ended(load, outcome == Load.Outcome.FROM_DISK, nowNanos);
     }
@@ -193,11 +196,16 @@ public final class DiskGate {
                 .distinct()
                 .mapToLong(stream -> stream instanceof Read read && !read.heldBack ? read.remainingBytes() : 0)
                 .sum();
-        loadFailed = false;
+        loadExpired = false;
         overdueTicks = Math.max(0, overdueTicks - 1);
-        int slow = Stalls.heldBackBelow(COLLAPSED_SHARE * profile.bytesPerSecond(), running, nowNanos);
+        int slow = Stalls.heldBackBelow(Idleness.COLLAPSED_SHARE * profile.bytesPerSecond(), running, nowNanos);
         placesPastSlowReaders = mayOverfill ? Math.min(slow + 1, DiskProfile.FIRST_LIMIT) : 0;
         stalls.takeFrom(running, queue, profile.limit(), nowNanos);
+        idleness.look(mayOverfill && queue.mostUrgent() != null, loads > 0, nowNanos);
+        isCrowded = takenPlaces() > profile.limit();
+        if (idleness.isIdle()) {
+            forEachReleased(read -> read.turn.leavesDiskIdle = true);
+        }
     }
 
     /** Whether nothing has begun, moved or ended for this long. */
@@ -213,6 +221,11 @@ public final class DiskGate {
     /** Whether an overdue fetch has waited here in the last second or two. More are likely to follow on its connection. */
     public boolean wasOverdueLately() {
         return overdueTicks > 0;
+    }
+
+    /** Whether the stream had left the disk idle, and now waits for it among more than it can bear. */
+    public boolean isCrowdedBy(Read read) {
+        return read.turn.leavesDiskIdle && !read.heldBack && isCrowded;
     }
 
     public long loadingBytes() {
@@ -320,6 +333,7 @@ public final class DiskGate {
             pacing.update(next != null && room(next) <= 0 ? next : null, nowNanos);
         }
         boolean saturated = any(stream -> !stream.heldBack);
+        idleness.awaited(saturated, nowNanos);
         meter.enter(measuredStreams(), saturated, next != null, !queue.reads.isEmpty() && !isBusy());
         undecided = false;
     }
@@ -351,7 +365,7 @@ public final class DiskGate {
     }
 
     private boolean takesPlace(DiskStream stream) {
-        return !standsStill(stream);
+        return !standsStill(stream) && !(stream.heldBack && stream instanceof Read read && read.turn.leavesDiskIdle);
     }
 
     /** A fetch that stands still while the disk serves others waits for something else: its reader, or a hung disk. */
@@ -365,12 +379,14 @@ public final class DiskGate {
         return mayOverfill && nowNanos - activeNanos >= silenceNanos;
     }
 
-    /** Whether the fetch has waited for long enough behind streams that stand still, or that may all be passed. */
+    /** Whether the fetch has waited for long enough at an idle disk, or behind streams that stand still or may all be passed. */
     private boolean waitsInVain(Read next, long nowNanos) {
         return mayOverfill
                 && nowNanos - next.arrivedNanos >= UNUSED_NANOS
                 && loads == 0
-                && (isSilent(nowNanos) || !any(stream -> takesPlace(stream) && !mayPass(next, stream)));
+                && (idleness.isIdle()
+                        || isSilent(nowNanos)
+                        || !any(stream -> takesPlace(stream) && !mayPass(next, stream)));
     }
 
     /** Long streams that wait for their readers would collapse the disk when those speed up, so only another job passes them. */

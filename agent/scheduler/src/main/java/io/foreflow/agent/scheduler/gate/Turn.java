@@ -12,6 +12,9 @@ public final class Turn {
     /** What it takes at the disk, as of when it was found to be a miss. */
     long seeks;
 
+    /** Its disk has stood idle beside it, so it takes a place only while it waits for the disk. */
+    boolean leavesDiskIdle;
+
     // Pacing's.
     int liftedPriority = Pacing.NOT_LIFTED;
 

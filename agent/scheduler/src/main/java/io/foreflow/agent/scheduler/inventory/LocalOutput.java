@@ -27,6 +27,9 @@ public final class LocalOutput {
     public long remainingBytes;
     /** The file has been deleted. */
     public boolean removed;
+
+    /** A load of it has failed, and so would the next. */
+    public boolean hasFailedLately;
     /** The cache's book of it. */
     public @Nullable Blocks blocks;
 
@@ -56,6 +59,10 @@ public final class LocalOutput {
         this.shuffle = shuffle;
         this.disk = file.disk();
         this.remainingBytes = file.sizeBytes(0, file.partitions());
+    }
+
+    public boolean isLoadable() {
+        return !removed && !hasFailedLately;
     }
 
     public long sizeBytes(int partition) {

@@ -106,15 +106,15 @@ public final class LongReads {
     }
 
     /**
-     * The last limit on holds has let the fetch go, and the server is sending it. Dozens tend to come at once, whose own streams
-     * would collapse the disk. Returns false if there is no memory for it.
+     * The last limit on holds, or an idle disk, has let the fetch go, and the server is sending it. Dozens tend to come at once,
+     * whose own streams would collapse the disk. Returns false if there is no memory for it.
      */
-    public boolean adopt(Read read, long nowNanos) {
+    public boolean adopt(Read read, boolean reachedLastLimit, long nowNanos) {
         long bytes = adoptedMinBytes();
         if (bytes > read.remainingBytes()) {
             return false;
         } else if (!evictions.makeRoomForAsked(bytes, nowNanos)) {
-            hasRefused = true;
+            hasRefused |= reachedLastLimit;
             return false;
         }
         adopted++;
@@ -122,7 +122,7 @@ public final class LongReads {
         return true;
     }
 
-    /** Whether a fetch has found no memory to be adopted since this was last asked. */
+    /** Whether a fetch that reached the last limit has found no memory since this was last asked. */
     public boolean takeRefusal() {
         boolean had = hasRefused;
         hasRefused = false;

@@ -252,7 +252,7 @@ public final class ReadAhead {
     /** Whether a fetch that misses is to be loaded before it is released, since the server would read it in pieces. */
     public boolean loadsFirst(Read read) {
         return read.output.shuffle.live
-                && !read.output.removed
+                && read.output.isLoadable()
                 && cache.capacityBytes() >= memoryMinBytes
                 && read.sizeBytes <= Math.min(cache.capacityBytes() / 4, runs.usualBytes / 2)
                 && read.sizeBytes <= gates.of(read.output.disk).kernel.blockMaxBytes();
@@ -268,7 +268,7 @@ public final class ReadAhead {
 
     /** Whether a fetch that misses is read by {@link LongReads} while it is being sent. */
     public boolean isLong(Read read) {
-        return !toldLimit && read.large && enabled && !read.output.removed && !loadsFirst(read);
+        return !toldLimit && read.large && enabled && read.output.isLoadable() && !loadsFirst(read);
     }
 
     private void follow(LocalShuffle shuffle, long nowNanos) {

@@ -159,7 +159,7 @@ final class WorkAhead implements ReadPolicy {
                 Math.max(shuffle.launches.oldFront(), shuffle.launches.areUnderWay() ? shuffle.seen.nextSetBit(0) : 0);
         for (Cursor file = files.peek(); file != null; file = files.peek()) {
             LocalOutput output = file.output;
-            int end = output.removed ? 0 : output.file.partitions();
+            int end = output.isLoadable() ? output.file.partitions() : 0;
             int next = cache.skipHeldAndDone(output, Math.max(file.partition, from));
             while (next < end && !isWorthReading(output, next) && !cache.budget.isSliceOver(startSteps)) {
                 cache.budget.spend(1);

@@ -148,6 +148,40 @@ class PageCachePathTest {
         assertThat(host.runUntil(other::isReleased, 5)).as("%s", host).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"60, 5, 1000, true", "600, 5, 1000, true", "60, 40, 0, true", "60, 5, 0, false"})
+    void noFetchWaitsAtAnIdleDiskHoweverManyReadersAreSlow(
+            int readers, long megabytesPerSecond, long memoryMegabytes, boolean areCached) {
+        host.memoryBytes = memoryMegabytes * MB;
+        host.new Reader(FAST).ask(host.write(1, 0, 1, at -> 150 * MB), 0);
+        host.run(2);
+        host.disks.of(0).cached = areCached;
+        MapOutput output = host.write(0, 0, readers + 1, at -> 1000 * MB);
+        for (int partition = 0; partition < readers; partition++) {
+            host.new Reader(megabytesPerSecond * MB).ask(output, partition);
+        }
+
+        Pull fast = host.new Reader(FAST).ask(output, readers);
+
+        assertThat(host.runUntil(fast::isReleased, 5)).as("%s", host).isTrue();
+    }
+
+    @Test
+    void slowReadersThatAnIdleDiskLetInAreReadInRunsIfTheyAllSpeedUp() {
+        host.memoryBytes = 20 * MB;
+        MapOutput output = host.write(0, 0, 12, at -> 500 * MB);
+        List<Pull> pulls = IntStream.range(0, 12)
+                .mapToObj(at -> host.new Reader(5 * MB).ask(output, at))
+                .toList();
+        host.run(5);
+        assertThat(pulls).allMatch(Pull::isReleased);
+
+        host.readers.forEach(reader -> reader.bytesPerSecond = FAST);
+        host.run(3);
+
+        assertThat(pulls).filteredOn(pull -> !pull.isReadInRuns()).hasSizeLessThan(DiskProfile.FIRST_LIMIT);
+    }
+
     @Test
     void aBlockThatAStoppedReaderIsBeingSentIsLoadedOnlyOnceForAnother() {
         MapOutput output = host.write(0, 0, 1, at -> 400_000);
@@ -343,6 +377,41 @@ class PageCachePathTest {
         assertThat(guided.observations)
                 .flatMap(Observation::getDemandsList)
                 .anyMatch(demand -> demand.getBytesByDisk(0) == 99_900 * MB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2000, 100 * MB})
+    void filesThatCannotBeLoadedCostNoOtherJobItsRuns(long blockBytes) {
+        List<MapOutput> odd = IntStream.range(0, 60)
+                .mapToObj(map -> host.write(0, 0, 200, at -> blockBytes))
+                .toList();
+        List<MapOutput> good = IntStream.range(0, 60)
+                .mapToObj(map -> host.write(1, 0, 200, at -> 50_000))
+                .toList();
+        host.unloadable.addAll(odd);
+        odd.forEach(output -> host.new Reader(0).ask(output, 0));
+        host.run(0.2);
+        host.readers.forEach(Reader::close);
+
+        host.launch(good.get(0), 0, 200);
+        host.run(6);
+
+        assertThat(host.scheduler.cacheCounts().readBytes()).isEqualTo(600 * MB);
+    }
+
+    @Test
+    void aFileWhoseLoadHasFailedIsReadAheadOnceItCanBe() {
+        MapOutput output = host.write(0, 0, 200, at -> 50_000);
+        host.unloadable.add(output);
+        host.new Reader(FAST).ask(output, 0);
+        assertThat(host.runUntil(host::areAllDone, 0.5)).isTrue();
+        host.unloadable.clear();
+        host.run(3);
+
+        Pull later = host.new Reader(FAST).ask(output, 1);
+        host.run(0.5);
+
+        assertThat(later.wasReadAhead()).isTrue();
     }
 
     @Test
