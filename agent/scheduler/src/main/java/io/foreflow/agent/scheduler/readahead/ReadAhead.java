@@ -113,11 +113,10 @@ public final class ReadAhead {
 
     public void outputWritten(LocalOutput output, long nowNanos) {
         LocalShuffle shuffle = output.shuffle;
-        if (hasTooManyBlocks(shuffle)) {
-            if (followed.contains(shuffle)) {
-                unfollow(shuffle);
-            }
-        } else if (followed.contains(shuffle)) {
+        if (leavesAlone(shuffle)) {
+            return;
+        }
+        if (followed.contains(shuffle)) {
             shuffle.activeNanos = nowNanos;
             workAheadOn(output);
             if (!shuffle.seen.isEmpty()) {
@@ -145,7 +144,7 @@ public final class ReadAhead {
     public void reducerSeen(LocalShuffle shuffle, int first, int end, boolean readsFilesItself, long nowNanos) {
         boolean ours =
                 followed.contains(shuffle) || shuffle.outputs.first().file.isFetchedThroughAgent();
-        if (enabled && ours && !hasTooManyBlocks(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
+        if (enabled && ours && !leavesAlone(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
             see(shuffle, first, end, nowNanos);
             // No request will show when such a reducer has had its blocks.
             if (readsFilesItself) {
@@ -175,7 +174,7 @@ public final class ReadAhead {
     }
 
     public void requested(LocalOutput output, Block block, long nowNanos) {
-        if (!enabled || output.removed || hasTooManyBlocks(output.shuffle)) {
+        if (!enabled || output.removed || leavesAlone(output.shuffle)) {
             return;
         }
         int first = block.firstPartition();
@@ -191,7 +190,7 @@ public final class ReadAhead {
 
     /** Its reducer is not marked as started, since it may have ended. One that still runs shows itself again. */
     public void sentEarlier(LocalOutput output, Block block) {
-        if (enabled && !hasTooManyBlocks(output.shuffle)) {
+        if (enabled && !leavesAlone(output.shuffle)) {
             output.shuffle.sentEarlier.set(block.firstPartition(), block.endPartition());
             cache.sent(output, block.firstPartition(), block.endPartition());
         }
@@ -279,8 +278,14 @@ public final class ReadAhead {
         }
     }
 
-    private static boolean hasTooManyBlocks(LocalShuffle shuffle) {
-        return shuffle.blocks > BLOCKS_MAX;
+    /** Returns whether the shuffle is not to be read ahead, and stops if it was. */
+    private boolean leavesAlone(LocalShuffle shuffle) {
+        boolean isLeft = shuffle.blocks > BLOCKS_MAX
+                || (!shuffle.outputs.isEmpty() && shuffle.outputs.first().file.isReadFromCopies());
+        if (isLeft && followed.contains(shuffle)) {
+            unfollow(shuffle);
+        }
+        return isLeft;
     }
 
     private void unfollow(LocalShuffle shuffle) {
