@@ -102,6 +102,11 @@ public final class AgentClient implements Reports, AutoCloseable {
         return receiver().leaseLeftNanos(nowNanos);
     }
 
+    /** The controller whose lease it has lately held, or -1. Safe from any thread. */
+    public int guide() {
+        return connections.guide();
+    }
+
     public Status status() {
         return new Status(
                 receiver().status(),

@@ -36,16 +36,19 @@ final class Connections implements ControllerLinks {
 
     private final EventLoop loop;
     private final ControllerAccess access;
+    private final long home;
     private final List<ControllerConnection> controllers = new ArrayList<>();
     private final Runnable flush = this::flush;
     private Runnable beforeFlush = () -> {};
     private boolean flushScheduled;
     private int silentTicks;
     private volatile boolean closed;
+    private volatile int guide = -1;
 
     Connections(EventLoop loop, ControllerAccess access) {
         this.loop = loop;
         this.access = access;
+        this.home = Home.of(access.network());
         access.controllers().forEach(access.network()::requireAllowed);
         if (!access.controllers().isEmpty()) {
             loadCiphers();
@@ -85,7 +88,7 @@ final class Connections implements ControllerLinks {
                 .description("1 while the session goes through one of the rack's relays")
                 .register(registry);
         for (int controller = 0; controller < access.controllers().size(); controller++) {
-            controllers.add(new ControllerConnection(loop, access, controller, receiver));
+            controllers.add(new ControllerConnection(loop, access, home, controller, receiver));
         }
         if (!controllers.isEmpty()) {
             loop.execute(() -> {
@@ -93,6 +96,11 @@ final class Connections implements ControllerLinks {
                 tick(receiver);
             });
         }
+    }
+
+    /** The controller whose lease it held at the last tick, or -1. Safe from any thread. */
+    int guide() {
+        return guide;
     }
 
     /** False for -1, which is no controller. */
@@ -178,6 +186,7 @@ final class Connections implements ControllerLinks {
             try {
                 watchRelay(receiver);
                 delayNanos = receiver.tick(System.nanoTime());
+                guide = receiver.status().leased() ? receiver.status().controller() : -1;
             } finally {
                 delayNanos += Math.floorMod(-(System.nanoTime() + delayNanos), TICK_GRID_NANOS);
                 loop.schedule(() -> tick(receiver), delayNanos, TimeUnit.NANOSECONDS);

@@ -26,12 +26,15 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +59,7 @@ final class ControllerConnection {
 
     private final EventLoop loop;
     private final ControllerAccess access;
+    private final long home;
     private final int controller;
     private final Receiver receiver;
     private List<Address> relays;
@@ -75,9 +79,10 @@ final class ControllerConnection {
     private boolean heard;
     private boolean closed;
 
-    ControllerConnection(EventLoop loop, ControllerAccess access, int controller, Receiver receiver) {
+    ControllerConnection(EventLoop loop, ControllerAccess access, long home, int controller, Receiver receiver) {
         this.loop = loop;
         this.access = access;
+        this.home = home;
         this.controller = controller;
         this.receiver = receiver;
         this.relays = access.relays();
@@ -98,7 +103,7 @@ final class ControllerConnection {
             if (message.hasHello()) {
                 current.roundTrips.probed(System.nanoTime());
             }
-            current.unsent.add(message);
+            current.unsent.add(message.hasJoin() ? current.withMachine(message) : message);
         }
     }
 
@@ -108,12 +113,16 @@ final class ControllerConnection {
         }
     }
 
-    /** A connection through a former relay is kept for as long as that relay runs. */
+    /** A former relay is left at once. Its host may have been shut out, and so never stop it. */
     void relaysChanged(List<Address> next) {
         if (!next.equals(relays)) {
             relays = next;
             routes = new Routes(next.size());
             returnMillis = 0;
+            Stream.of(dialling, current)
+                    .filter(Objects::nonNull)
+                    .filter(attempt -> !attempt.relay.map(next::contains).orElse(true))
+                    .forEach(Attempt::giveUp);
             if (current != null && current.link == null && dialling == null && !next.isEmpty()) {
                 dialLater(nextReturnMillis());
             }
@@ -177,6 +186,7 @@ final class ControllerConnection {
                                         access.controllers().get(controller),
                                         () -> attempt.install(channel)));
         dialling = attempt;
+        attempt.relay = relay.stream().mapToObj(relays::get).findFirst();
         attempt.abandon = () -> connecting.channel().close();
         connecting.channel().closeFuture().addListener(ended -> {
             attempt.timedOut = connecting.cause() instanceof ConnectTimeoutException;
@@ -273,6 +283,7 @@ final class ControllerConnection {
         private @Nullable MessageWriter writer;
         private @Nullable RelayLink link;
 
+        private Optional<Address> relay = Optional.empty();
         private Runnable abandon = () -> {};
         private boolean trusted;
         private boolean knockWasQuick;
@@ -301,6 +312,17 @@ final class ControllerConnection {
             return Objects.requireNonNull(writer);
         }
 
+        ToController withMachine(ToController join) {
+            ToController.Builder located = join.toBuilder();
+            if (writer().channel().localAddress() instanceof InetSocketAddress own) {
+                located.getJoinBuilder()
+                        .getMachineBuilder()
+                        .setAddress(own.getAddress().getHostAddress())
+                        .setHome(home);
+            }
+            return located.build();
+        }
+
         /** Most flushes hold only a nonce, and a record of TLS would cost the leader several times as much as its seal. */
         void flush() {
             ByteString sealed = unsent.get(0).getSealedNonce();
@@ -315,6 +337,14 @@ final class ControllerConnection {
 
         boolean hasLasted() {
             return System.nanoTime() - beganNanos > TimeUnit.MILLISECONDS.toNanos(RETURN_MAX_MILLIS);
+        }
+
+        void giveUp() {
+            if (this == current) {
+                hangUp();
+            } else {
+                abandon.run();
+            }
         }
 
         /** From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening. */

@@ -49,6 +49,11 @@ public final class SwitchClient implements AutoCloseable {
         return receiver.isLeased(nowNanos);
     }
 
+    /** The controller whose lease it has lately held, or -1. Safe from any thread. */
+    public int guide() {
+        return connections.guide();
+    }
+
     public Receiver.Status status() {
         return receiver.status();
     }

@@ -36,6 +36,7 @@ final class Replicas {
     private final String[] complaints;
     private final Supplier<Epoch> held;
     private ToController hello;
+    private String lastRefusal = "";
 
     Replicas(NodeId self, int count, TopologySummary topology, ControllerLinks wire, Supplier<Epoch> held) {
         this.held = held;
@@ -83,6 +84,11 @@ final class Replicas {
     /** A replica tells of a new term unasked, so that does not show that it hears this node. */
     void heard(int controller, FromController message) {
         Replica replica = replicas[controller];
+        String objection = message.getClose().getObjection();
+        if (!objection.isEmpty() && !objection.equals(lastRefusal)) {
+            lastRefusal = objection;
+            LOG.warn("controller{}: {}", controller, objection);
+        }
         boolean unasked = false;
         if (message.hasStanding()) {
             long term = message.getStanding().getLeadingTerm();

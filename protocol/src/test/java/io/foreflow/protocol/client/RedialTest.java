@@ -99,6 +99,6 @@ class RedialTest {
                 rules -> {},
                 new Connections(loop, access).surroundings(History.NONE),
                 0);
-        loop.execute(new ControllerConnection(loop, access, 0, receiver)::start);
+        loop.execute(new ControllerConnection(loop, access, 0, 0, receiver)::start);
     }
 }

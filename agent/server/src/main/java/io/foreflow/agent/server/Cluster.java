@@ -13,6 +13,7 @@ import io.foreflow.protocol.roster.RosterWatch;
 import io.foreflow.wire.TopologySummary;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Where an agent learns its number and the other hosts: from a topology file, or by joining. */
 record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment) {
@@ -40,6 +41,10 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
     /** A copy of the roster is often a little behind the leader's, so only a file is compared with the controllers'. */
     TopologySummary summarise(Topology topology) {
         return enrolment.isPresent() ? TopologySummary.getDefaultInstance() : ControllerAccess.summarise(topology);
+    }
+
+    void follow(Network network, IntSupplier guide, Consumer<Topology> changed, Problems problems) {
+        follow(network, changed, problems);
     }
 
     /** Call it before the agent opens a port. The listener is called on a thread of its own. */

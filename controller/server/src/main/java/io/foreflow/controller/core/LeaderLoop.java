@@ -17,6 +17,7 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -47,6 +48,7 @@ final class LeaderLoop {
     private final Watchdog watchdog;
     private final SessionTable sessionTable;
     private final SilenceWatch silence;
+    private final Holders holders;
     private final RollCall rollCall;
     private final long electedNanos;
     private final ShardOutbox outbox = new ShardOutbox();
@@ -78,7 +80,8 @@ final class LeaderLoop {
         this.electedNanos = parts.clockNanos().getAsLong();
         // A host may have left the topology and not the ledger.
         this.silence = new SilenceWatch(Math.max(receivers.hosts(), ledger.hostsEnd()), electedNanos);
-        this.rollCall = new RollCall(parts.topology().serving(), ledger, proposals);
+        this.rollCall = new RollCall(parts.topology(), ledger, proposals, electedNanos);
+        this.holders = new Holders(receivers.hosts(), ledger, this::hasSession, electedNanos);
     }
 
     /** @param quietNanos every lease of an earlier leader is at least this old */
@@ -90,6 +93,8 @@ final class LeaderLoop {
         // A leader that cannot serve would take its own trouble for the silence of every host.
         if (maySteer(nowNanos) && !watchdog.isStalled()) {
             silence.check(nowNanos, this::isPresent, host -> giveUpOn(host, nowNanos));
+            holders.check(nowNanos);
+            rollCall.check(nowNanos);
         }
         rollCall.advance(nowNanos);
         proposals.proposeIfIdle(nowNanos);
@@ -114,6 +119,8 @@ final class LeaderLoop {
     void topologyChanged(Controller.Parts next, long nowNanos) {
         receivers = Receivers.of(next.topology());
         silence.growTo(receivers.hosts());
+        holders.growTo(receivers.hosts());
+        rollCall.growTo(receivers.hosts());
         planning.topologyChanged(next, nowNanos);
     }
 
@@ -190,6 +197,12 @@ final class LeaderLoop {
             outbox.close(session);
             return;
         }
+        Optional<String> objection =
+                session.isAgent() ? holders.admitOrObject(session.host(), joined.join()) : Optional.empty();
+        if (objection.isPresent()) {
+            outbox.refuse(session, objection.get());
+            return;
+        }
         sessionTable.currentOf(session.node).ifPresent(earlier -> {
             outbox.close(earlier);
             end(earlier);
@@ -231,8 +244,11 @@ final class LeaderLoop {
     }
 
     private boolean isPresent(int host) {
-        return watchdog.isReached(host)
-                || sessionTable.currentOf(new NodeId(NodeId.Role.AGENT, host)).isPresent();
+        return watchdog.isReached(host) || hasSession(host);
+    }
+
+    private boolean hasSession(int host) {
+        return sessionTable.currentOf(new NodeId(NodeId.Role.AGENT, host)).isPresent();
     }
 
     private void giveUpOn(int host, long nowNanos) {

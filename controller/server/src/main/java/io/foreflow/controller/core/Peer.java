@@ -125,7 +125,7 @@ public final class Peer {
         if (to != session) {
             return;
         } else if (message.hasClose()) {
-            close(to.id);
+            close(to.id, message.getClose());
             return;
         }
         to.resumed |= message.hasResume();
@@ -344,10 +344,14 @@ public final class Peer {
     }
 
     private void close(long sessionId) {
+        close(sessionId, Close.getDefaultInstance());
+    }
+
+    private void close(long sessionId, Close close) {
         if (session != null && session.id == sessionId) {
             endSession();
         }
-        write(FromController.newBuilder().setSession(sessionId).setClose(Close.getDefaultInstance()));
+        write(FromController.newBuilder().setSession(sessionId).setClose(close));
     }
 
     private void endSession() {

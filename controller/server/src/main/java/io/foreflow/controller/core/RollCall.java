@@ -1,9 +1,9 @@
 package io.foreflow.controller.core;
 
+import io.foreflow.common.model.Topology;
 import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.wire.Change;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
  * Finds out whether a leader's ledger is complete. Replicas cannot tell that they have forgotten something, and the only
  * agent that can may be out of reach. So every leader doubts its ledger until each host's agent has confirmed it or has
  * been given up. Nothing waits for that. The leader loop owns it.
+ *
+ * <p>Where hosts join by themselves, their list goes back with the ledger. So after a loss, and while the list is empty, the hosts
+ * that it may lack are awaited too, for as long as a silent one would be.
  */
 final class RollCall {
     private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
@@ -27,11 +30,34 @@ final class RollCall {
     private final BitSet answered = new BitSet();
     private Phase phase = Phase.CALLING;
     private boolean recovering;
+    private int hosts;
+    private long lossSeconds;
+    private boolean hasSeenLoss;
 
-    RollCall(IntStream hosts, Ledger ledger, Proposals proposals) {
+    /** Its one host stands for all that are not listed, which have been silent since the election at least. */
+    private final SilenceWatch unlisted;
+
+    RollCall(Topology topology, Ledger ledger, Proposals proposals, long nowNanos) {
         this.ledger = ledger;
         this.proposals = proposals;
-        hosts.forEach(awaited::set);
+        this.hosts = topology.hosts().size();
+        this.lossSeconds = ledger.loss().atSeconds();
+        this.hasSeenLoss = ledger.loss().recovering();
+        this.unlisted = new SilenceWatch(1, nowNanos);
+        topology.serving().forEach(awaited::set);
+    }
+
+    /** A host that is listed anew after a loss may be one that was forgotten, with its transfers. */
+    void growTo(int listed) {
+        if (hasSeenLoss && phase == Phase.CALLING && listed > hosts) {
+            awaited.set(hosts, listed);
+        }
+        hosts = Math.max(hosts, listed);
+    }
+
+    /** Call it only while hosts could be heard. */
+    void check(long nowNanos) {
+        unlisted.check(nowNanos, all -> false, all -> {});
     }
 
     /** Call before the join is proposed. A host that was given up may be the first to show a loss. */
@@ -53,11 +79,17 @@ final class RollCall {
     }
 
     void advance(long nowNanos) {
-        if (ledger.loss().recovering() != recovering) {
+        Ledger.Loss loss = ledger.loss();
+        if (loss.atSeconds() != lossSeconds) {
+            lossSeconds = loss.atSeconds();
+            hasSeenLoss = true;
+            phase = Phase.CALLING;
+        }
+        if (loss.recovering() != recovering) {
             recovering = !recovering;
             logChange();
         }
-        if (phase == Phase.CALLING && awaited.isEmpty()) {
+        if (phase == Phase.CALLING && awaited.isEmpty() && !awaitsUnlisted()) {
             phase = Phase.COMMITTING;
             proposals.add(Change.newBuilder().setComplete(true), committedNanos -> committed(), nowNanos);
         }
@@ -69,6 +101,11 @@ final class RollCall {
 
     int countAwaited() {
         return awaited.cardinality();
+    }
+
+    private boolean awaitsUnlisted() {
+        return (hosts == 0 || (hasSeenLoss && !ledger.roster().members().isEmpty()))
+                && unlisted.silentSeconds(0) <= SilenceWatch.LIMIT_SECONDS;
     }
 
     private void committed() {

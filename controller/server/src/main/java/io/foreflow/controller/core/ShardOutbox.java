@@ -20,6 +20,10 @@ final class ShardOutbox {
         send(session, FromController.newBuilder().setClose(Close.getDefaultInstance()));
     }
 
+    void refuse(Session session, String objection) {
+        send(session, FromController.newBuilder().setClose(Close.newBuilder().setObjection(objection)));
+    }
+
     void flush() {
         byShard.forEach(IoShard::deliver);
         byShard.clear();

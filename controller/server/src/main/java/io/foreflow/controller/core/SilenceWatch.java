@@ -6,7 +6,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the hosts that no replica has heard from for {@link #LIMIT_SECONDS}. It counts its own checks and not the
+ * Finds the hosts that have been absent for {@link #LIMIT_SECONDS}. It counts its own checks and not the
  * clock, so a leader's pause is not held against any agent.
  */
 final class SilenceWatch {
@@ -26,6 +26,10 @@ final class SilenceWatch {
 
     void heard(int host) {
         silentChecks[host] = 0;
+    }
+
+    int silentSeconds(int host) {
+        return silentChecks[host];
     }
 
     /** Names a host once for each silence. */

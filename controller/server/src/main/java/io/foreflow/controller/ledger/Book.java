@@ -2,13 +2,14 @@ package io.foreflow.controller.ledger;
 
 import io.foreflow.protocol.transfers.Packing;
 import io.foreflow.protocol.transfers.TransferTable;
+import io.foreflow.wire.Machine;
 import io.foreflow.wire.StoredBook;
 import java.util.Map;
 
 /** What one host's current incarnation has announced. */
-public record Book(long incarnation, TransferTable transfers) {
+public record Book(long incarnation, Machine machine, TransferTable transfers) {
     Book copy() {
-        return new Book(incarnation, transfers.copy());
+        return new Book(incarnation, machine, transfers.copy());
     }
 
     /** As histories have it. */
@@ -26,6 +27,7 @@ public record Book(long incarnation, TransferTable transfers) {
         StoredBook.Builder stored = StoredBook.newBuilder()
                 .setHost(host)
                 .setIncarnation(incarnation)
+                .setMachine(machine.toByteString())
                 .setNextSequence(transfers.nextSequence());
         transfers
                 .all()

@@ -9,22 +9,23 @@ import io.foreflow.protocol.transfers.TransferTable;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Join;
+import io.foreflow.wire.Machine;
 import io.foreflow.wire.Report;
 import io.foreflow.wire.StoredBook;
 import io.foreflow.wire.Transfers;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Each host's acknowledged transfers that have not ended. Most are the blocks of map outputs, and name no destination. */
 public final class Books {
-    private final Int2ObjectMap<Book> byHost = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, Book> byHost = new ConcurrentHashMap<>();
     private final Long2IntOpenHashMap runsByShuffle = new Long2IntOpenHashMap();
     private final AtomicLong size = new AtomicLong();
     private final History history;
@@ -52,7 +53,15 @@ public final class Books {
     /** A copy. A host that has never joined has an empty book of incarnation 0. */
     public Book of(int host) {
         Book book = byHost.get(host);
-        return book == null ? new Book(0, new TransferTable()) : book.copy();
+        return book == null ? new Book(0, Machine.getDefaultInstance(), new TransferTable()) : book.copy();
+    }
+
+    /** The incarnation and machine of the host's last join. Safe from any thread. */
+    public Optional<Join> holderOf(int host) {
+        return Optional.ofNullable(byHost.get(host)).map(book -> Join.newBuilder()
+                .setIncarnation(book.incarnation())
+                .setMachine(book.machine())
+                .build());
     }
 
     /** Whether the book of the agent that joins has not got as far as leaders have told it. */
@@ -69,16 +78,22 @@ public final class Books {
         Book book = byHost.get(host);
         if (book == null || book.incarnation() != change.getIncarnation()) {
             if (change.hasJoined()) {
-                open(host, change.getIncarnation());
+                open(host, change.getIncarnation(), machineOf(change));
                 if (book != null) {
                     cancel(host, book, "agent_restarted");
                 }
             }
+        } else if (change.hasJoined()) {
+            byHost.put(host, new Book(book.incarnation(), machineOf(change), book.transfers()));
         } else if (change.hasSilent()) {
             cancel(host, book, "agent_silent");
         } else if (change.hasReport()) {
             apply(Report.parseFrom(change.getReport()), book.transfers());
         }
+    }
+
+    private static Machine machineOf(Change joined) throws InvalidProtocolBufferException {
+        return Join.parseFrom(joined.getJoin()).getMachine();
     }
 
     private void apply(Report report, TransferTable transfers) throws InvalidProtocolBufferException {
@@ -104,21 +119,22 @@ public final class Books {
         size.set(0);
         for (int i = 0; i < count; i++) {
             StoredBook stored = StoredBook.parseFrom(in.readByteArray());
-            TransferTable transfers = open(stored.getHost(), stored.getIncarnation());
+            TransferTable transfers =
+                    open(stored.getHost(), stored.getIncarnation(), Machine.parseFrom(stored.getMachine()));
             addAll(transfers, stored.getTransfersList());
             transfers.skipTo(stored.getNextSequence());
             size.addAndGet(transfers.size());
         }
     }
 
-    private TransferTable open(int host, long incarnation) {
+    private TransferTable open(int host, long incarnation, Machine machine) {
         TransferTable transfers = new TransferTable();
         transfers.countIn((shuffle, change) -> {
             if (runsByShuffle.addTo(shuffle, change) + change == 0) {
                 runsByShuffle.remove(shuffle);
             }
         });
-        byHost.put(host, new Book(incarnation, transfers));
+        byHost.put(host, new Book(incarnation, machine, transfers));
         hostsEnd = Math.max(hostsEnd(), host + 1);
         return transfers;
     }

@@ -21,6 +21,7 @@ import java.io.InputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,6 +77,11 @@ public final class Ledger {
     public synchronized Book bookOf(int host) {
         catchUp();
         return books.of(host);
+    }
+
+    /** The incarnation and machine of the host's last join that has been entered. It never waits. */
+    public Optional<Join> holderOf(int host) {
+        return books.holderOf(host);
     }
 
     /** Whether the ledger lacks something that leaders have told this agent is committed. */
@@ -160,7 +166,7 @@ public final class Ledger {
                 roster = roster().with(RosterChange.parseFrom(entry.getRoster()));
             }
             if (entry.getWentBackSeconds() != 0) {
-                loss = new Loss(entry.getWentBackSeconds(), loss.recovering());
+                loss = new Loss(entry.getWentBackSeconds(), true);
             }
             if (entry.getPosition() != 0) {
                 positions.apply(entry.getPosition());

@@ -17,6 +17,7 @@ import io.foreflow.protocol.receiver.ControllerLinks;
 import io.foreflow.protocol.receiver.ReceiverIo;
 import io.foreflow.protocol.receiver.Safeguards;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.Join;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -43,6 +44,10 @@ final class Rig implements ReplicatedLog {
         int reportsSent;
         int demandsSent;
         String objection = "";
+        String refusal = "";
+
+        /** What its connection adds to a join. */
+        Join where = Join.getDefaultInstance();
 
         /** What the controller sends waits meanwhile. */
         boolean deaf;
@@ -68,7 +73,11 @@ final class Rig implements ReplicatedLog {
             reportsSent += message.hasReport() ? 1 : 0;
             events.add(() -> {
                 try {
-                    peer.received(message, nowNanos);
+                    peer.received(
+                            message.hasJoin()
+                                    ? message.toBuilder().mergeJoin(where).build()
+                                    : message,
+                            nowNanos);
                 } catch (BadMessageException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -78,6 +87,7 @@ final class Rig implements ReplicatedLog {
         @Override
         public void send(FromController message) {
             objection = message.hasStanding() ? message.getStanding().getObjection() : objection;
+            refusal = message.hasClose() ? message.getClose().getObjection() : refusal;
             onSend.accept(message);
             if (running) {
                 (deaf ? unheard : events).add(() -> receiver.received(0, message, nowNanos));

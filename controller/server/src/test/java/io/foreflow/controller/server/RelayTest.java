@@ -323,6 +323,17 @@ class RelayTest {
     }
 
     @Test
+    void anAgentLeavesAFormerRelayThoughItRunsOn() throws IOException {
+        AgentClient client =
+                agent(0, new RecordedGuidance(), relayTo(controller).address());
+        awaitRelayed(client);
+
+        loops.execute(() -> client.relaysChanged(List.of()));
+
+        patiently().until(() -> statusOf(client), status -> status.session().leased() && !status.relayed());
+    }
+
+    @Test
     @ExpectedToFail(value = "a session cannot move to another connection", withExceptions = AssertionError.class)
     void anAgentKeepsItsLeaseAsItMovesToARelay() throws IOException {
         AgentClient client = agent(0, new RecordedGuidance());

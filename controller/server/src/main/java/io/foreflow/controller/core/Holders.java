@@ -1,0 +1,88 @@
+package io.foreflow.controller.core;
+
+import io.foreflow.controller.ledger.Ledger;
+import io.foreflow.wire.Join;
+import io.foreflow.wire.Machine;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of an agent, as on a machine made from its image, from taking its place and so cancelling its transfers. A host
+ * stays with the process that last joined as it. The next on the same machine follows once that has no session, and one on another
+ * machine only once it is gone. The leader loop owns it.
+ */
+final class Holders {
+    /** With no transfers at stake, it need only outlast a failover or a restart. */
+    private static final int IDLE_ABSENCE_SECONDS = 5;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Holders.class);
+
+    private final Ledger ledger;
+    private final IntPredicate hasSession;
+
+    /** Those of this term, which the ledger may not have yet. */
+    private final Map<Integer, Join> admitted = new HashMap<>();
+
+    private final Map<Integer, Long> loggedIncarnations = new HashMap<>();
+
+    /** It goes by sessions alone, since the copy's greetings are no sign of the holder's life. */
+    private final SilenceWatch absence;
+
+    Holders(int hosts, Ledger ledger, IntPredicate hasSession, long nowNanos) {
+        this.ledger = ledger;
+        this.hasSession = hasSession;
+        this.absence = new SilenceWatch(hosts, nowNanos);
+    }
+
+    void growTo(int hosts) {
+        absence.growTo(hosts);
+    }
+
+    void check(long nowNanos) {
+        absence.check(nowNanos, hasSession, host -> {});
+    }
+
+    /** Makes the joiner the host's holder, or else returns why not. */
+    Optional<String> admitOrObject(int host, Join join) {
+        Optional<String> objection = Optional.ofNullable(admitted.get(host))
+                .or(() -> ledger.holderOf(host))
+                .filter(holder -> keeps(host, holder, join))
+                .map(holder ->
+                        "the agent at %s has the key of agent%d, which was last at %s. It gets no lease until that one is gone. A copy of a machine needs a name and a key of its own"
+                                .formatted(
+                                        join.getMachine().getAddress(),
+                                        host,
+                                        holder.getMachine().getAddress()));
+        if (objection.isEmpty()) {
+            admitted.put(host, join);
+            absence.heard(host);
+        } else if (!Objects.equals(loggedIncarnations.put(host, join.getIncarnation()), join.getIncarnation())) {
+            LOG.warn("Two agents speak for one host: {}", objection.get());
+        }
+        return objection;
+    }
+
+    private boolean keeps(int host, Join holder, Join joiner) {
+        Machine held = holder.getMachine();
+        Machine other = joiner.getMachine();
+        if (holder.getIncarnation() == joiner.getIncarnation()
+                || held.getAddress().isEmpty()) {
+            return false;
+        } else if (hasSession.test(host)) {
+            return true;
+        } else if (!joiner.hasMachine()
+                || held.getAddress().equals(other.getAddress())
+                || held.getHome() == other.getHome()) {
+            return false;
+        }
+        int seconds = absence.silentSeconds(host);
+        return seconds <= IDLE_ABSENCE_SECONDS
+                || (seconds <= SilenceWatch.LIMIT_SECONDS
+                        && ledger.bookOf(host).transfers().size() > 0);
+    }
+}
