@@ -30,6 +30,7 @@ So agents do not get to read pods.
 | Each address's node | The endpoint slices of a Service that selects executors | Nodes' `podCIDR` is wrong or missing under network plugins that give out addresses themselves |
 
 A pod can claim another application's id, as it could claim its labels. That can cost the other its read-ahead, and nothing more, and it must first learn a random id.
+[Pods of other namespaces are now kept apart](bugs/pod-claims-anothers-id.md).
 
 ## Memory
 

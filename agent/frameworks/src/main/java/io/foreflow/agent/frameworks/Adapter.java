@@ -6,6 +6,7 @@ import io.foreflow.common.model.MapOutput;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The catalogue of one framework on one host: its files, its logs, and the blocks that its calls name. It decides nothing. One event loop owns it: it is called there, and
@@ -30,6 +31,11 @@ public interface Adapter extends AutoCloseable {
     /** What reads the calls of the framework that a hook has named, if this adapter watches that framework's files. */
     default Optional<Calls> callsOf(String framework) {
         return Optional.empty();
+    }
+
+    /** What reads the calls of the hook that a pod offers here, as that pod's own. It reads a disk, so it is not for the loop. */
+    default Function<String, Optional<Calls>> callsOfPod(Path hookDirectory) {
+        return framework -> Optional.empty();
     }
 
     /** The data file of an output that this adapter reported. */

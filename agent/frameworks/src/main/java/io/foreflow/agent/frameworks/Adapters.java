@@ -3,7 +3,6 @@ package io.foreflow.agent.frameworks;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.agent.frameworks.hadoop.HadoopAdapter;
-import io.foreflow.agent.frameworks.kubernetes.KubernetesSettings;
 import io.foreflow.agent.frameworks.spark.Layout;
 import io.foreflow.agent.frameworks.spark.SparkAdapter;
 import io.foreflow.agent.frameworks.yarn.YarnAdapter;
@@ -28,7 +27,7 @@ public final class Adapters {
                         deployment,
                         observer,
                         settings.kubernetes()
-                                .<Layout>map(KubernetesSettings::layout)
+                                .<Layout>map(kubernetes -> kubernetes.layout().loggingTo(settings.logs()))
                                 .orElse(Layout.HOST));
             case HADOOP -> new HadoopAdapter(deployment, observer, YarnAdapter.ON_SHUFFLE_HANDLER);
             case YARN -> new YarnAdapter(deployment, observer);

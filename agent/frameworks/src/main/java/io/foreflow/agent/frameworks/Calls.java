@@ -33,6 +33,11 @@ public interface Calls {
         return false;
     }
 
+    /** Whether a call that gives no {@link #opening} is for maps' outputs all the same, and so goes without help. */
+    default boolean namesOutputs(byte[] call) {
+        return false;
+    }
+
     /** A call that opens no stream, such as an executor's registration. Pass on only what a server's own user reports. */
     void accepted(byte[] call);
 

@@ -1,5 +1,6 @@
 package io.foreflow.hook.door;
 
+import java.util.function.Function;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.foreflow.hook.protocol.Offer;
@@ -50,13 +51,18 @@ public final class Offers implements AutoCloseable {
     }
 
     private final Supplier<List<Path>> directories;
-    private final HookDoor.Terms terms;
+    private final Function<Path, HookDoor.Terms> terms;
     private final Map<Path, HookLink> links = new HashMap<>();
     private final ScheduledExecutorService visitor =
             Executors.newSingleThreadScheduledExecutor(task -> HookLink.thread("hook-offers", task));
 
     /** Starts looking in the directories that are listed at each moment, which are one for each pod. */
     public Offers(Supplier<List<Path>> directories, HookDoor.Terms terms) {
+        this(directories, directory -> terms);
+    }
+
+    /** The same, with terms for each directory. They are asked for off the loop. */
+    public Offers(Supplier<List<Path>> directories, Function<Path, HookDoor.Terms> terms) {
         this.directories = directories;
         this.terms = terms;
         visitor.scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
@@ -80,7 +86,8 @@ public final class Offers implements AutoCloseable {
         try (Pinned orders = new Pinned(directory.resolve(Offer.ORDERS));
                 Pinned events = new Pinned(directory.resolve(Offer.EVENTS))) {
             int uid = events.attribute("unix:uid");
-            return HookLink.start(Invitation.open(events.asPipe(), orders.asPipe(), List.of()), uid, terms);
+            HookDoor.Terms own = terms.apply(directory);
+            return HookLink.start(Invitation.open(events.asPipe(), orders.asPipe(), List.of()), uid, own);
         }
     }
 

@@ -7,10 +7,15 @@ import java.util.function.Supplier;
 
 /** Whether the agent runs as a user who can read the shuffle files. What it meets on the disks counts for more than users' numbers. */
 public final class FileAccess {
+    /** Fewer samples in a row could be of requests for a shuffle that has just been deleted. */
+    private static final int BLIND_SAMPLES = 3;
+
     private final AgentUser user;
     private final Supplier<List<HookStatus.Server>> servers;
     private volatile boolean hasReadAnOutput;
     private volatile Optional<String> whyNotFound = Optional.empty();
+    private long unresolvedBlocks;
+    private int blindSamples;
 
     public FileAccess(AgentUser user, Supplier<List<HookStatus.Server>> servers) {
         this.user = user;
@@ -20,12 +25,18 @@ public final class FileAccess {
     public void sampled(Adapter.Sight sight) {
         if (sight.outputs() > 0) {
             hasReadAnOutput = true;
-        } else if (sight.unresolvedBlocks() > 0 && whyNotFound.isEmpty()) {
+            blindSamples = 0;
+            whyNotFound = Optional.empty();
+        } else if (sight.unresolvedBlocks() > unresolvedBlocks) {
             whyNotFound = user.problemWith(servers.get().stream());
+            if (++blindSamples >= BLIND_SAMPLES) {
+                hasReadAnOutput = false;
+            }
         }
+        unresolvedBlocks = sight.unresolvedBlocks();
     }
 
-    /** A job can hide its files or name false ones, so nothing counts once any job's have been read. Safe from any thread. */
+    /** A job can hide its files or name false ones, so nothing counts while any job's are read. Safe from any thread. */
     public Optional<String> problem() {
         return hasReadAnOutput
                 ? Optional.empty()

@@ -2,12 +2,14 @@ package io.foreflow.agent.hooks;
 
 import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.frameworks.Calls;
+import io.foreflow.agent.frameworks.files.Shares;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.ServedConnection;
 import io.foreflow.agent.session.ServedStream;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.tables.DataNode;
 import io.foreflow.common.model.Block;
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.hook.door.HookListener;
 import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -46,18 +49,26 @@ final class Hook implements HookListener {
     private final class Stream {
         final ServedStream served;
         final Client client;
+        final String application;
         final long heapBytes;
         int users = 1;
         boolean wasLookedFor;
 
-        Stream(ServedStream served, Client client, long heapBytes) {
+        Stream(ServedStream served, Client client, String application, long heapBytes) {
+            this.application = application;
             this.served = served;
             this.client = client;
             this.heapBytes = heapBytes;
         }
 
+        void end() {
+            served.end();
+            unuse();
+        }
+
         void unuse() {
-            if (--users == 0) {
+            if (--users == 0 && !closed) {
+                shares.give(application, heapBytes);
                 memory.give(heapBytes);
             }
         }
@@ -69,7 +80,11 @@ final class Hook implements HookListener {
 
     private final Hooks hooks;
     private final Session session;
+    private final Function<String, Optional<Calls>> callsOf;
     private final Allowance memory;
+
+    /** Of that memory, since a client may open streams that it never uses. */
+    private final Shares shares;
     /** Present unless the hook runs as a user whom shuffle servers run as. */
     private final OptionalInt guest;
 
@@ -91,7 +106,15 @@ final class Hook implements HookListener {
     private boolean closed;
     private boolean inBatch;
 
-    Hook(Hooks hooks, Orders orders, int uid, boolean trusted, Allowance memory) {
+    Hook(
+            Hooks hooks,
+            Orders orders,
+            int uid,
+            boolean trusted,
+            Allowance memory,
+            Function<String, Optional<Calls>> callsOf) {
+        this.callsOf = callsOf;
+        this.shares = new Shares(hooks.heapBytes, application -> {});
         this.dataNode = hooks.tables.dataNode(orders, uid, memory);
         this.hooks = hooks;
         this.session = hooks.session;
@@ -128,7 +151,7 @@ final class Hook implements HookListener {
 
     @Override
     public void serving(String framework, String version) {
-        Optional<Calls> calls = session.adapter().callsOf(framework);
+        Optional<Calls> calls = callsOf.apply(framework);
         if (calls.isPresent()) {
             state.serving(framework, version);
             if (guest.isEmpty() && served.add(calls.get())) {
@@ -154,14 +177,14 @@ final class Hook implements HookListener {
             dataNode.written(call);
         } else if (guest.isEmpty()) {
             // Executors register with the shuffle service, and never with each other.
-            session.adapter().callsOf(framework).ifPresent(calls -> calls.accepted(call));
+            callsOf.apply(framework).ifPresent(calls -> calls.accepted(call));
             isService = true;
         }
     }
 
     @Override
     public void sentEarlier(String framework, long ageMillis, int chunks, byte[] call) {
-        session.adapter().callsOf(framework).ifPresent(calls -> recovery.add(calls, call, chunks));
+        callsOf.apply(framework).ifPresent(calls -> recovery.add(calls, call, chunks));
     }
 
     @Override
@@ -175,7 +198,7 @@ final class Hook implements HookListener {
 
     @Override
     public void connected(long connection, String framework, InetSocketAddress server, InetSocketAddress client) {
-        Optional<Calls> calls = session.adapter().callsOf(framework);
+        Optional<Calls> calls = callsOf.apply(framework);
         if (calls.isPresent() && !clients.containsKey(connection) && take(CONNECTION_BYTES)) {
             HookedSocket socket = new HookedSocket(
                     hooks.paths, server, client, dscp -> orders.mark(connection, dscp), hooks.timers::nanoTime);
@@ -199,15 +222,25 @@ final class Hook implements HookListener {
                 client == null ? null : client.calls.opening(call, guest).orElse(null);
         boolean makesSense = number >= 0 && answered >= 0 && answered <= asked && asked <= chunks;
         long heapBytes = STREAM_BYTES + (long) CHUNK_BYTES * chunks;
-        if (client == null || opening == null || !makesSense || opening.blocks() != chunks || !take(heapBytes)) {
+        String application = opening == null
+                ? Unmanaged.UNKNOWN
+                : Shuffle.applicationOf(opening.shuffle().name());
+        if (client == null
+                || opening == null
+                || !makesSense
+                || opening.blocks() != chunks
+                || !take(application, heapBytes)) {
             orders.release(number, Orders.ALL);
+            if (client != null && (opening != null || client.calls.namesOutputs(call))) {
+                hooks.unmanaged.missed(application, chunks);
+            }
             return;
         }
         boolean passesThrough =
                 session.mode() == Mode.PASS_THROUGH || !session.trial().includes(opening.shuffle());
         LongConsumer count = passesThrough ? session.meter()::passedThrough : session.meter()::sentUnlabelled;
-        Stream stream =
-                new Stream(new ServedStream(client.connection, number, chunks, orders, count), client, heapBytes);
+        Stream stream = new Stream(
+                new ServedStream(client.connection, number, chunks, orders, count), client, application, heapBytes);
         stream.served.beginAt(asked, answered);
         client.streams.add(number);
         streams.put(number, stream);
@@ -273,8 +306,12 @@ final class Hook implements HookListener {
         Stream stream = streams.remove(number);
         if (stream != null) {
             stream.client.streams.remove(number);
-            stream.served.end();
-            stream.unuse();
+            int unanswered = stream.served.unanswered();
+            if (unanswered == 0) {
+                stream.end();
+            } else {
+                hooks.endings.add(unanswered, stream::end);
+            }
         }
     }
 
@@ -286,7 +323,8 @@ final class Hook implements HookListener {
             for (long stream : client.streams.toLongArray()) {
                 ended(stream);
             }
-            client.socket.closed();
+            // Its last fetches may still steer it.
+            hooks.endings.add(0, client.socket::closed);
             memory.give(CONNECTION_BYTES);
         }
     }
@@ -325,6 +363,11 @@ final class Hook implements HookListener {
             return;
         }
         session.readClock();
+        if (!blocks.isEmpty()) {
+            hooks.unmanaged.managed(stream.application, blocks.size());
+        } else if (!stream.wasLookedFor) {
+            hooks.unmanaged.missed(stream.application, opening.blocks());
+        }
         stream.wasLookedFor = true;
         fileWaits.looked(opening, !blocks.isEmpty());
         if (blocks.isEmpty() && stream.users > 1) {
@@ -354,6 +397,16 @@ final class Hook implements HookListener {
             orders.release(number, Orders.ALL);
             ended(number);
         }
+    }
+
+    private boolean take(String application, long bytes) {
+        if (shares.leftFor(application) <= 0) {
+            hooks.refusedStream();
+            return false;
+        }
+        boolean taken = take(bytes);
+        shares.give(application, taken ? -bytes : 0);
+        return taken;
     }
 
     private boolean take(long bytes) {

@@ -10,8 +10,10 @@ import java.util.Map;
  * @param directory where the agent meets them, or empty if it does not
  * @param letGo requests that hooks let go without the agent's word, by the reason
  * @param refusedStreams lists of blocks that were left to their server, because they made no sense or found no memory
+ * @param unmanaged the applications whose fetches have lately stayed unmanaged
  */
-public record HookStatus(String directory, List<Server> servers, Map<String, Long> letGo, long refusedStreams) {
+public record HookStatus(
+        String directory, List<Server> servers, Map<String, Long> letGo, long refusedStreams, List<String> unmanaged) {
     /**
      * One hook that is connected.
      *
@@ -44,7 +46,7 @@ public record HookStatus(String directory, List<Server> servers, Map<String, Lon
     /** How many hooks tell the agent of their servers' fetches. */
     public int working() {
         return (int) servers.stream()
-                .filter(server -> !server.isAside() && !server.isDataNode())
+                .filter(server -> !server.serving().isEmpty() && !server.isAside() && !server.isDataNode())
                 .count();
     }
 }

@@ -1,6 +1,7 @@
 package io.foreflow.agent.hooks;
 
 import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.frameworks.kubernetes.Pods;
 import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.agent.session.Mode;
@@ -8,7 +9,9 @@ import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
 import io.foreflow.agent.tables.Tables;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.Chores;
 import io.foreflow.hook.door.HookDoor;
+import io.foreflow.hook.door.HookLink;
 import io.foreflow.hook.door.HookListener;
 import io.foreflow.hook.door.Offers;
 import io.foreflow.hook.protocol.Events.Reason;
@@ -25,7 +28,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -48,8 +54,12 @@ public final class Hooks {
     final Paths paths;
     final ServiceWatch services = new ServiceWatch();
     final Tables tables;
+    final Endings endings;
+    final Unmanaged unmanaged;
+    final long heapBytes;
 
     private final Set<Hook> connected = new CopyOnWriteArraySet<>();
+    private final Map<Hook, HookLink> links = new ConcurrentHashMap<>();
     private final Map<String, Long> letGo = new TreeMap<>();
     private final Starvation starvation;
     private final Allowance heap;
@@ -57,7 +67,6 @@ public final class Hooks {
     private final Allowance guestsHeap;
 
     private final Map<Integer, Allowance> heapByGuest = new HashMap<>();
-    private final long heapBytes;
     private volatile String directory = "";
     private volatile Supplier<Optional<String>> doorProblem = Optional::empty;
     private long refusedStreams;
@@ -69,6 +78,8 @@ public final class Hooks {
         this.timers = timers;
         this.paths = paths;
         this.tables = tables;
+        this.endings = new Endings(timers);
+        this.unmanaged = new Unmanaged(timers::nanoTime);
         this.heapBytes = heapBytes;
         this.heap = new Allowance(heapBytes);
         this.guestsHeap = heap.part(heapBytes / 2);
@@ -85,10 +96,17 @@ public final class Hooks {
      */
     public HookDoor open(Path at, List<Path> disks, HookDoor.Loop loop, CompletableFuture<?> stopped) {
         try {
-            HookDoor door = HookDoor.open(at, terms(loop, ServerUsers.of(disks)));
-            stopped.thenRun(() -> close(door));
+            Porter porter = new Porter(at, disks);
+            HookDoor door = HookDoor.open(at, terms(loop, link -> {
+                Hook hook = admit(link.orders(), link.uid(), porter.trusts(link.uid()), session.adapter()::callsOf);
+                links.put(hook, link);
+                return hook;
+            }));
+            ScheduledExecutorService rounds = Chores.thread("hook-porter");
+            Chores.repeat(rounds, 0, Porter.LOOK_MILLIS, "Checking the hooks' directory", () -> review(porter));
+            stopped.thenRun(rounds::shutdown).thenRun(() -> close(door));
             directory = at.toString();
-            doorProblem = door::problem;
+            doorProblem = () -> door.problem().or(porter::problem);
             return door;
         } catch (IOException e) {
             BadInputException refusal = BadInputException.ofFile("cannot meet hooks at " + at, e);
@@ -99,15 +117,25 @@ public final class Hooks {
 
     /** Also meets a hook in each pod. A pod chooses its own user, so none of them is trusted. */
     public void visit(Pods pods, HookDoor.Loop loop, CompletableFuture<?> stopped) {
-        stopped.thenRun(new Offers(pods::hookDirectories, terms(loop, Set.of()))::close);
+        Offers offers = new Offers(pods::hookDirectories, pod -> {
+            Function<String, Optional<Calls>> calls = session.adapter().callsOfPod(pod);
+            return terms(loop, link -> admit(link.orders(), link.uid(), false, calls));
+        });
+        stopped.thenRun(offers::close);
     }
 
-    private HookDoor.Terms terms(HookDoor.Loop loop, Set<Integer> trusted) {
-        return new HookDoor.Terms(
-                Duration.ofNanos(HoldLimit.QUIET_NANOS),
-                HOLD_LIMIT,
-                loop,
-                link -> admit(link.orders(), link.uid(), trusted.contains(link.uid())));
+    private static HookDoor.Terms terms(HookDoor.Loop loop, Function<HookLink, HookListener> onHook) {
+        return new HookDoor.Terms(Duration.ofNanos(HoldLimit.QUIET_NANOS), HOLD_LIMIT, loop, onHook);
+    }
+
+    /** A hook whose user has gained or lost a disk is sent away. It knocks again, and repeats all that it knows. */
+    private void review(Porter porter) {
+        porter.look();
+        links.forEach((hook, link) -> {
+            if (hook.state.status().trusted() != porter.trusts(hook.uid)) {
+                link.close();
+            }
+        });
     }
 
     /**
@@ -125,7 +153,7 @@ public final class Hooks {
     }
 
     public HookStatus status() {
-        return new HookStatus(directory, servers(), new TreeMap<>(letGo), refusedStreams);
+        return new HookStatus(directory, servers(), new TreeMap<>(letGo), refusedStreams, unmanaged.applications());
     }
 
     /** Safe from any thread. */
@@ -156,6 +184,14 @@ public final class Hooks {
                 .findFirst();
     }
 
+    /** Whose fetches stay unmanaged. Safe from any thread. */
+    public Optional<String> unmanagedProblem() {
+        return Optional.of(String.join(", ", unmanaged.applications()))
+                .filter(names -> !names.isEmpty())
+                .map(names -> "those of " + names
+                        + ", whose files the agent cannot find, read or make room for. Run foreflow doctor");
+    }
+
     /** Whether any hook is a job's. */
     public boolean hasGuests() {
         return connected.stream()
@@ -167,15 +203,16 @@ public final class Hooks {
         return connected.stream().mapToInt(Hook::connections).sum();
     }
 
-    HookListener admit(Orders orders, int uid, boolean trusted) {
+    Hook admit(Orders orders, int uid, boolean trusted, Function<String, Optional<Calls>> calls) {
         Allowance users = trusted ? heap : heapByGuest.computeIfAbsent(uid, guest -> guestsHeap.part(heapBytes / 6));
-        Hook hook = new Hook(this, orders, uid, trusted, users.part(heapBytes));
+        Hook hook = new Hook(this, orders, uid, trusted, users.part(heapBytes), calls);
         connected.add(hook);
         return hook;
     }
 
     void closed(Hook hook) {
         connected.remove(hook);
+        links.remove(hook);
         services.left(hook);
         heapByGuest.keySet().removeIf(uid -> connected.stream().noneMatch(other -> other.uid == uid));
     }

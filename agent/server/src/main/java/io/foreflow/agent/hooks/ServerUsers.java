@@ -4,9 +4,10 @@ import io.foreflow.common.DiskAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,22 +16,36 @@ final class ServerUsers {
     private static final Logger LOG = LoggerFactory.getLogger(ServerUsers.class);
     private static final int ROOT = 0;
 
-    private ServerUsers() {}
+    private final int own = AgentUser.ofThisProcess().uid();
 
-    /** It blocks, for a second at most for each disk that hangs. */
-    static Set<Integer> of(List<Path> disks) throws IOException {
-        Set<Integer> users = new HashSet<>(List.of(ROOT, ownerOf(Path.of("/proc/self"))));
+    /** A disk that cannot be looked at keeps its last owner. */
+    private final Map<Path, Integer> owners = new ConcurrentHashMap<>();
+
+    private final Set<Path> looking = ConcurrentHashMap.newKeySet();
+
+    /** Safe from any thread. */
+    boolean includes(int uid) {
+        return uid == ROOT || uid == own || owners.containsValue(uid);
+    }
+
+    /** It blocks, for a second at most for each disk that hangs. Such a disk is passed over until it has answered. */
+    void lookAt(List<Path> disks) {
         for (Path disk : disks) {
             try {
-                users.add(DiskAccess.within(1, () -> ownerOf(disk)));
+                if (looking.add(disk)) {
+                    owners.put(disk, DiskAccess.within(1, () -> ownerOf(disk)));
+                }
             } catch (IOException e) {
                 LOG.debug("Cannot tell who owns {}", disk, e);
             }
         }
-        return users;
     }
 
-    private static int ownerOf(Path file) throws IOException {
-        return (Integer) Files.getAttribute(file, "unix:uid");
+    private int ownerOf(Path disk) throws IOException {
+        try {
+            return (Integer) Files.getAttribute(disk, "unix:uid");
+        } finally {
+            looking.remove(disk);
+        }
     }
 }

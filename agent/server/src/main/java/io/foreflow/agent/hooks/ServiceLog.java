@@ -54,7 +54,13 @@ public final class ServiceLog {
         this.file = file;
         this.hooks = hooks;
         // An outbox with no room drops every order.
-        this.hook = new Hook(hooks, new OrderCodec(new Outbox(0)), 0, true, new Allowance(HEAP_BYTES));
+        this.hook = new Hook(
+                hooks,
+                new OrderCodec(new Outbox(0)),
+                0,
+                true,
+                new Allowance(HEAP_BYTES),
+                hooks.session.adapter()::callsOf);
     }
 
     /** From now until the process ends. */

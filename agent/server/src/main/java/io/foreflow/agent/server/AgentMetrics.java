@@ -23,6 +23,7 @@ final class AgentMetrics {
     private final MeterRegistry registry;
     private final MultiGauge asides;
     private final MultiGauge limits;
+    private final MultiGauge unmanaged;
     private volatile AgentStatus latest;
 
     /** Not while there is only the service's log, since a wait of zero would pass for a measurement. */
@@ -32,6 +33,7 @@ final class AgentMetrics {
         this.registry = registry;
         this.latest = first;
         this.asides = multiGauge("hook_stood_aside", "1 for each reason for which a hook leaves fetches alone.");
+        this.unmanaged = multiGauge("unmanaged", "1 for each application whose fetches have lately stayed unmanaged.");
         this.limits = multiGauge(
                 "limit_reached", "1 for ten minutes after an application has gone without help because of a limit.");
         gauge("hooks", "Servers that are connected through their hooks.", AgentStatus::hooks);
@@ -138,6 +140,7 @@ final class AgentMetrics {
                 limits,
                 status.sight().limited().stream()
                         .map(reached -> Tags.of("application", reached.application(), "limit", reached.limit())));
+        show(unmanaged, status.hook().unmanaged().stream().map(application -> Tags.of("application", application)));
     }
 
     private MultiGauge multiGauge(String name, String help) {

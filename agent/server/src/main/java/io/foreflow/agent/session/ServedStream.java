@@ -96,7 +96,7 @@ public final class ServedStream {
         if (!blocks.isEmpty()) {
             request(chunk);
         }
-        if (held && !session.isActive()) {
+        if (held && (!session.isActive() || isOutOfTrial())) {
             release(chunk);
         }
         return (held && !freed) || passed(chunk);
@@ -135,6 +135,10 @@ public final class ServedStream {
         return true;
     }
 
+    public int unanswered() {
+        return asked - answered;
+    }
+
     /** Whatever was asked for and not answered has been given up. */
     public void end() {
         ended = true;
@@ -149,6 +153,18 @@ public final class ServedStream {
         if (chunk >= gone) {
             noteGone(chunk);
             orders.release(number, chunk);
+        }
+    }
+
+    private boolean isOutOfTrial() {
+        return !blocks.isEmpty()
+                && !session.trial().includes(blocks.get(0).output().shuffle());
+    }
+
+    /** The trial may have changed since it was opened. */
+    void releaseIfOutOfTrial() {
+        if (isOutOfTrial()) {
+            release(asked - 1);
         }
     }
 

@@ -104,6 +104,9 @@ public final class Session {
         meter.beganPassingThrough();
         if (!next.equals(before)) {
             news.trialChanged(before, readClock());
+            for (ServedConnection connection : busy) {
+                List.copyOf(connection.held).forEach(fetch -> fetch.owner.releaseIfOutOfTrial());
+            }
         }
     }
 

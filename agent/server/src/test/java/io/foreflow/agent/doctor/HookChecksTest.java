@@ -164,7 +164,7 @@ class HookChecksTest {
     }
 
     private void assertProblemsWith(List<HookStatus.Server> servers, String... expected) throws IOException {
-        HookStatus hooks = new HookStatus(host.directory.resolve("hook").toString(), servers, Map.of(), 0);
+        HookStatus hooks = new HookStatus(host.directory.resolve("hook").toString(), servers, Map.of(), 0, List.of());
         try (StatusServer agent = new StatusServer()
                 .json(
                         "/api/status",

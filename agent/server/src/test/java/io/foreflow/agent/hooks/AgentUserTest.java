@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,8 +49,8 @@ class AgentUserTest {
     @ValueSource(booleans = {false, true})
     void whereUsersCannotTellItIsJudgedByTheFilesThatItFinds(boolean trusted) {
         AgentUser own = AgentUser.ofThisProcess();
-        var servers = new ArrayList<>(List.of(
-                new HookStatus.Server(ProcessHandle.current().pid(), own.uid(), trusted, List.of(), List.of())));
+        var server = new HookStatus.Server(ProcessHandle.current().pid(), own.uid(), trusted, List.of(), List.of());
+        var servers = new ArrayList<>(List.of(server));
         FileAccess access =
                 new FileAccess(new AgentUser(own.uid() + 1, trusted ? own.groups() : Set.of(), false), () -> servers);
         access.sampled(new Adapter.Sight(0, 0, 0, List.of()));
@@ -62,6 +63,10 @@ class AgentUserTest {
         access.sampled(new Adapter.Sight(1, 5, 0, List.of()));
         access.sampled(new Adapter.Sight(0, 5, 0, List.of()));
         assertThat(access.problem()).isEmpty();
+
+        servers.add(server);
+        IntStream.of(6, 7, 8).forEach(missed -> access.sampled(new Adapter.Sight(0, missed, 0, List.of())));
+        assertThat(access.problem()).as("once it finds none again").isPresent();
     }
 
     @Test

@@ -117,7 +117,7 @@ final class HookedHost {
         private final Map<Long, Integer> released = new HashMap<>();
 
         Server(int uid, boolean trusted) {
-            agent = hooks.admit(this, uid, trusted);
+            agent = hooks.admit(this, uid, trusted, calls::callsOf);
             agent.hello(1, 4242);
         }
 

@@ -20,6 +20,76 @@ class HooksTest {
     private final Server server = host.service();
 
     @Test
+    void fetchesThatStayUnmanagedAreAProblemUntilTheyAreManagedAgain() {
+        host.calls.timesOut = true;
+        server.fetch(1, "app", 50).agent.ended(1);
+        host.timers.passMillis(3000);
+        assertThat(host.hooks.unmanagedProblem()).as("of one list").isEmpty();
+
+        server.fetch(2, "app", 50).agent.ended(2);
+        host.timers.passMillis(60_000);
+        assertThat(host.hooks.status().unmanaged()).containsExactly("app");
+        assertThat(host.hooks.unmanagedProblem().orElseThrow()).startsWith("those of app,");
+
+        host.calls.timesOut = false;
+        server.fetch(3, "app", 1);
+        assertThat(host.hooks.unmanagedProblem()).isEmpty();
+    }
+
+    @Test
+    void aFewUnmanagedFetchesAmongManyAreNoProblem() {
+        for (int stream = 0; stream <= 60; stream++) {
+            host.calls.timesOut = stream % 10 == 0;
+            server.fetch(stream, "app", 1).agent.ended(stream);
+            host.timers.passMillis(100);
+        }
+
+        assertThat(host.hooks.unmanagedProblem()).isEmpty();
+    }
+
+    @Test
+    void aTrialFreesWhatOtherApplicationsHaveOpen() {
+        server.fetch(1, "other", 3).open(2, "other", 9, 3);
+        assertThat(server.released(1)).isOne();
+
+        session.setTrial(Trial.parse("canary"));
+        assertThat(server.released(1)).isEqualTo(3);
+
+        IntStream.range(0, 3).forEach(chunk -> server.agent.asked(2, chunk, true, false));
+        assertThat(server.said().released(2)).isEqualTo(3);
+    }
+
+    @Test
+    void oneApplicationsUnusedStreamsLeaveRoomForAnothers() {
+        server.open(1, "greedy", 0, 10);
+        for (int stream = 2; stream < 2000; stream++) {
+            server.agent.opened(1, stream, 10, 0, 0, ToyCalls.call("greedy", 0, 10));
+        }
+
+        assertThat(server.fetch(5000, "app", 20).released(5000)).isOne();
+    }
+
+    @Test
+    void aServersDeathIsWorkedOffInShortTurns() {
+        IntStream.range(0, 80).forEach(stream -> server.fetch(stream, "app", 100));
+
+        server.agent.closed("it has gone");
+        assertThat(session.counts().abandoned).isLessThan(2000);
+
+        host.timers.passMillis(0);
+        assertThat(session.counts().abandoned).isEqualTo(8000);
+        assertThat(session.heldRequests()).isZero();
+    }
+
+    @Test
+    void aHookThatHasFoundNoServerIsNotCounted() {
+        host.new Server(0, true).replayed();
+        server.agent.serving("toy", "1.0");
+
+        assertThat(host.hooks.status().working()).isOne();
+    }
+
+    @Test
     void aLongLookForFilesHoldsOneRequestBrieflyAndThoseAfterItNotAtAll() {
         host.calls.slow = true;
         server.fetch(1, "app", 2);
@@ -131,6 +201,7 @@ class HooksTest {
     void aServerThatDiesLeavesNothingBehind() {
         server.fetch(1, "app", 2).fetch(2, "app", 2);
         Server other = host.service().fetch(1, "app", 1);
+        other.agent.serving("toy", "1.0");
         assertThat(other.released(1)).isZero();
 
         server.agent.closed("it has gone");

@@ -7,14 +7,14 @@ import java.util.function.Consumer;
  * A number of things that applications share. One may hold three times what is still free, so it takes at most three
  * quarters, and there is room left for the next. Safe from any thread.
  */
-final class Shares {
+public final class Shares {
     private static final int HELD_PER_FREE = 3;
 
     private final Object2LongOpenHashMap<String> held = new Object2LongOpenHashMap<>();
     private final Consumer<String> onShortage;
     private long free;
 
-    Shares(long count, Consumer<String> onShortage) {
+    public Shares(long count, Consumer<String> onShortage) {
         this.free = count;
         this.onShortage = onShortage;
     }
@@ -29,7 +29,7 @@ final class Shares {
     }
 
     /** How many more it may take. */
-    synchronized long leftFor(String application) {
+    public synchronized long leftFor(String application) {
         return (HELD_PER_FREE * free - heldBy(application)) / (HELD_PER_FREE + 1);
     }
 
@@ -43,7 +43,7 @@ final class Shares {
         return fits;
     }
 
-    synchronized void give(String application, int count) {
+    public synchronized void give(String application, long count) {
         free += count;
         if (held.addTo(application, -count) == count) {
             held.removeLong(application);

@@ -33,6 +33,11 @@ final class HadoopCalls implements Calls {
         return true;
     }
 
+    @Override
+    public boolean namesOutputs(byte[] call) {
+        return true;
+    }
+
     /** Every one of Hadoop's calls opens a stream. */
     @Override
     public void accepted(byte[] call) {}

@@ -3,6 +3,7 @@ package io.foreflow.agent.frameworks.kubernetes;
 import io.foreflow.common.kubernetes.ApiServer;
 import io.foreflow.common.settings.Setting;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** Where the agent learns of pods. */
@@ -17,6 +18,6 @@ public record KubernetesSettings(
         Optional<ApiServer> api) {
 
     public Pods layout() {
-        return new Pods(pods.toAbsolutePath());
+        return new Pods(pods.toAbsolutePath(), List.of());
     }
 }

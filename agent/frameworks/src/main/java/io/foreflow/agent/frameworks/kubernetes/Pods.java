@@ -1,11 +1,16 @@
 package io.foreflow.agent.frameworks.kubernetes;
 
+import java.util.stream.Stream;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import io.foreflow.agent.frameworks.files.Directories;
 import io.foreflow.agent.frameworks.spark.Layout;
 import io.foreflow.common.model.Names;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,10 +19,18 @@ import java.util.Optional;
  * secret. A pod takes part by having an {@code emptyDir} named {@code foreflow}, in which its hook says whose it is.
  *
  * @param root holds a directory for each pod, under its UID
+ * @param logs each holds a directory for each pod, which is named {@code NAMESPACE_NAME_UID}
  */
-public record Pods(Path root) implements Layout {
+public record Pods(Path root, List<Path> logs) implements Layout {
     private static final String EMPTY_DIRS = "volumes/kubernetes.io~empty-dir";
     private static final String HOOK_DIRECTORY = EMPTY_DIRS + "/foreflow";
+
+    /** What a pod's hook has said, and when by the kernel's word. */
+    private record Claim(Path pod, String id, FileTime made) {}
+
+    public Pods loggingTo(List<Path> directories) {
+        return new Pods(root, directories);
+    }
 
     /** Where each pod's hook would be. It reads a disk. */
     public List<Path> hookDirectories() {
@@ -44,8 +57,13 @@ public record Pods(Path root) implements Layout {
     }
 
     @Override
-    public List<Path> entriesOf(Path logs, String application) {
-        return Directories.in(logs).stream()
+    public Optional<String> applicationOfHook(Path directory) {
+        return applicationIn(root.resolve(root.relativize(directory).getName(0)));
+    }
+
+    @Override
+    public List<Path> entriesOf(Path directory, String application) {
+        return Directories.in(directory).stream()
                 .filter(entry -> runs(podOf(entry), application))
                 .toList();
     }
@@ -66,20 +84,57 @@ public record Pods(Path root) implements Layout {
         return true;
     }
 
-    /** From a directory of logs, which is named {@code NAMESPACE_NAME_UID}. */
+    /** From a directory of logs. */
     private Path podOf(Path entry) {
         String name = String.valueOf(entry.getFileName());
         return root.resolve(name.substring(name.lastIndexOf('_') + 1));
     }
 
-    private static boolean runs(Path pod, String application) {
-        return applicationIn(pod).filter(application::equals).isPresent();
+    private boolean runs(Path pod, String application) {
+        return claimOf(pod)
+                .filter(claim -> application.startsWith(claim.id))
+                .filter(claim -> application.equals(nameOf(claim)) || application.equals(qualified(claim)))
+                .isPresent();
     }
 
-    private static Optional<String> applicationIn(Path pod) {
+    private Optional<String> applicationIn(Path pod) {
+        return claimOf(pod).map(this::nameOf);
+    }
+
+    /**
+     * A pod can claim any id, but cannot choose its namespace. An id belongs to the namespace that claimed it first, and a
+     * pod of any other is kept apart under a name of its own.
+     */
+    private String nameOf(Claim claim) {
+        Claim first = Directories.in(root).stream()
+                .flatMap(pod -> claimOf(pod).stream())
+                .filter(other -> other.id.equals(claim.id))
+                .min(Comparator.comparing(Claim::made))
+                .orElse(claim);
+        long namespaces = Stream.of(claim, first)
+                .flatMap(each -> namespaceOf(each).stream())
+                .distinct()
+                .count();
+        return namespaces > 1 || claim.id.contains("@") ? qualified(claim) : claim.id;
+    }
+
+    private String qualified(Claim claim) {
+        return Names.printable(claim.id + "@" + namespaceOf(claim).orElse(""));
+    }
+
+    private Optional<String> namespaceOf(Claim claim) {
+        return logs.stream()
+                .flatMap(directory -> Directories.in(directory).stream())
+                .filter(entry -> podOf(entry).equals(claim.pod))
+                .map(entry -> String.valueOf(entry.getFileName()).split("_", 2)[0])
+                .findAny();
+    }
+
+    private static Optional<Claim> claimOf(Path pod) {
         try {
             Path link = pod.resolve(HOOK_DIRECTORY).resolve("application");
-            return Optional.of(Names.printable(Files.readSymbolicLink(link).toString()));
+            String id = Names.printable(Files.readSymbolicLink(link).toString());
+            return Optional.of(new Claim(pod, id, (FileTime) Files.getAttribute(link, "unix:ctime", NOFOLLOW_LINKS)));
         } catch (IOException noHookYet) {
             return Optional.empty();
         }

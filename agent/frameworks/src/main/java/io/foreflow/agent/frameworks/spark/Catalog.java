@@ -106,11 +106,26 @@ final class Catalog {
                 () -> {
                     // If a disk was too slow, the first request for a file has the log read again.
                     if (found.size() == disks.size()) {
-                        listed(listing.movedTo(
-                                found.values().stream().flatMap(List::stream).toList()));
+                        List<Path> named =
+                                found.values().stream().flatMap(List::stream).toList();
+                        Listing placed = layout.isOfPods() ? listing.movedTo(named) : listing;
+                        if (!namesAnothers(placed)) {
+                            listed(placed);
+                        }
                     }
                     then.run();
                 });
+    }
+
+    /** A directory's name is random, so whoever was heard to list it as it was made has made it. */
+    private boolean namesAnothers(Listing listing) {
+        return listing.directories().stream()
+                .flatMap(directory -> executorAt(directory).stream())
+                .filter(holder ->
+                        !holder.application().equals(listing.executor().application()))
+                .flatMap(holder -> Stream.ofNullable(stores.get(holder)))
+                .anyMatch(other ->
+                        other.listing != null && other.listing.oldContainer().isEmpty());
     }
 
     void listed(Listing listing) {

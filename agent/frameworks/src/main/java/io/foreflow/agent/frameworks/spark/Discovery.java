@@ -21,7 +21,7 @@ final class Discovery {
 
     private static final int VISITS_MAX = 20_000;
     private static final int NAMES_MAX = 64;
-    private static final Pattern PLAIN_NAME = Pattern.compile("\\w[\\w.-]{0,200}");
+    private static final Pattern PLAIN_NAME = Pattern.compile("\\w[\\w.@-]{0,200}");
 
     /** YARN's own trees, which are large and hold no block manager. */
     private static final Pattern BARREN = Pattern.compile("filecache|nmPrivate|container_.*|output");

@@ -26,6 +26,11 @@ public interface Layout {
         return Optional.of(LogTailer.applicationOf(log));
     }
 
+    /** Whose the pod is that has this directory for its hook. */
+    default Optional<String> applicationOfHook(Path directory) {
+        return Optional.empty();
+    }
+
     /** Those of a log directory's own entries that hold this application's containers. */
     default List<Path> entriesOf(Path logs, String application) {
         return List.of(logs.resolve(application));

@@ -4,6 +4,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -48,13 +49,13 @@ record Listing(ExecutorId executor, List<Path> directories, int subdirectories, 
                         && !path.getName(at).toString().equals(application));
     }
 
-    /** Puts each of these in the place of the directory that has its name. */
+    /** Puts each of these in the place of the directory that has its name. The rest keep only their names, which are on no disk. */
     Listing movedTo(List<Path> found) {
         List<Path> moved = directories.stream()
                 .map(own -> found.stream()
                         .filter(other -> own.endsWith(other.getFileName()))
                         .findFirst()
-                        .orElse(own))
+                        .orElse(Objects.requireNonNullElse(own.getFileName(), own)))
                 .toList();
         return new Listing(executor, moved, subdirectories, oldContainer);
     }

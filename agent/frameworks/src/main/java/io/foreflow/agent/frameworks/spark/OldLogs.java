@@ -57,7 +57,7 @@ final class OldLogs {
                         catalog.layout,
                         logs.root(),
                         application,
-                        listing -> logs.onLoop(() -> catalog.listed(listing))));
+                        listing -> logs.onLoop(() -> catalog.logged(listing, () -> {}))));
     }
 
     private boolean hasListed(Volume logs, String application, Path directory) {

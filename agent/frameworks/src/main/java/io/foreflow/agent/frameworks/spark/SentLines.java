@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@code ChunkFetchRequestHandler} logs at {@code TRACE} once it has sent a block, as if that were a call for the block. */
 public final class SentLines implements Calls {
@@ -56,7 +57,7 @@ public final class SentLines implements Calls {
     @Override
     public Optional<Opening> opening(byte[] call, OptionalInt owner) {
         Matcher segment = CALL.matcher(new String(call, UTF_8));
-        ShuffleFile file = segment.matches() ? ShuffleFile.parse(segment.group(2)) : null;
+        ShuffleFile file = fileOf(segment);
         if (file == null) {
             return Optional.empty();
         }
@@ -68,6 +69,15 @@ public final class SentLines implements Calls {
             oldLogs.seek(directory);
         }
         return writer.map(known -> new Segment(known, file.output(), offset, end));
+    }
+
+    @Override
+    public boolean namesOutputs(byte[] call) {
+        return fileOf(CALL.matcher(new String(call, UTF_8))) != null;
+    }
+
+    private static @Nullable ShuffleFile fileOf(Matcher segment) {
+        return segment.matches() ? ShuffleFile.parse(segment.group(2)) : null;
     }
 
     /** The first partition that starts at the offset or after it. */

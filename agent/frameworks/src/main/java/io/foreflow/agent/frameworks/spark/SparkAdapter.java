@@ -9,6 +9,7 @@ import io.foreflow.common.plan.Observer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Watches Apache Spark 3.5 and 4 through its index files, its executors' logs and the calls to its shuffle servers. */
 public final class SparkAdapter extends DeployedAdapter {
@@ -50,6 +51,12 @@ public final class SparkAdapter extends DeployedAdapter {
     @Override
     public Optional<Calls> callsOf(String framework) {
         return Optional.ofNullable(callsByFramework.get(framework));
+    }
+
+    @Override
+    public Function<String, Optional<Calls>> callsOfPod(Path hookDirectory) {
+        Optional<Calls> own = layout.applicationOfHook(hookDirectory).map(calls::asOnlyOf);
+        return framework -> own.filter(any -> framework.equals("spark"));
     }
 
     @Override

@@ -52,8 +52,28 @@ final class SparkCalls implements Calls {
 
     @Override
     public Optional<Opening> opening(byte[] call, OptionalInt owner) {
+        return openOf(call).map(open -> new SparkOpening(open, owner));
+    }
+
+    /** Takes every call for this application's, whichever it names. */
+    Calls asOnlyOf(String application) {
+        return new Calls() {
+            @Override
+            public void accepted(byte[] call) {}
+
+            @Override
+            public Optional<Opening> opening(byte[] call, OptionalInt owner) {
+                return openOf(call)
+                        .map(open -> new Call.Open(
+                                new ExecutorId(application, open.writer().executor()), open.chunks()))
+                        .map(open -> new SparkOpening(open, owner));
+            }
+        };
+    }
+
+    private static Optional<Call.Open> openOf(byte[] call) {
         return Messages.call(Unpooled.wrappedBuffer(call)) instanceof Call.Open open
-                ? Optional.of(new SparkOpening(open, owner))
+                ? Optional.of(open)
                 : Optional.empty();
     }
 

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Adapters;
+import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.OddFiles;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spark's adapter, on files that are laid out as a kubelet does. */
 @Timeout(60)
@@ -96,6 +98,36 @@ class ExecutorsInPodsTest implements Observer {
 
         OddFiles.deleteTree(node.resolve(volume));
         await().until(outputs::isEmpty);
+    }
+
+    @Test
+    void aPodOfAnotherNamespaceCannotTakeAnApplicationsPlace() throws Exception {
+        Path own = executorIn("jobs", "a");
+        Path theirs = executorIn("others", "b");
+
+        assertThat(fetchThroughHookOf("a")).containsExactly(own);
+        assertThat(fetchThroughHookOf("b")).containsExactly(theirs);
+        assertThat(outputs)
+                .extracting(output -> output.shuffle().name())
+                .containsExactly("spark-1/0", "spark-1@others/0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing on a node says which namespace an id is of", withExceptions = AssertionError.class)
+    void anApplicationKeepsItsIdFromAPodThatCameToTheNodeFirst() throws Exception {
+        executorIn("others", "b");
+        Path own = executorIn("jobs", "a");
+
+        assertThat(fetch("spark-1")).containsExactly(own);
+    }
+
+    @Test
+    void aPodsLogCannotNameAnotherPodsFiles() throws Exception {
+        Path others = executorIn("jobs", "a");
+        hook("b", "spark-2");
+        log(logOf("jobs", "b"), "Created local directory at " + others, "Starting executor ID 1 on host 192.0.2.8");
+
+        assertThat(fetch("spark-2")).isEmpty();
     }
 
     @Test
@@ -168,9 +200,20 @@ class ExecutorsInPodsTest implements Observer {
     }
 
     private List<Path> fetch(ExecutorId writer, int partition) throws Exception {
+        return fetch(adapter.callsOf("spark"), writer, partition);
+    }
+
+    private List<Path> fetchThroughHookOf(String pod) throws Exception {
+        return fetch(
+                adapter.callsOfPod(node.resolve("pods/" + pod + EMPTY_DIR + "foreflow"))
+                        .apply("spark"),
+                new ExecutorId("spark-1", "1"),
+                0);
+    }
+
+    private List<Path> fetch(Optional<Calls> calls, ExecutorId writer, int partition) throws Exception {
         CompletableFuture<List<Block>> blocks = new CompletableFuture<>();
-        loop.execute(() -> adapter.callsOf("spark")
-                .orElseThrow()
+        loop.execute(() -> calls.orElseThrow()
                 .opening(Wire.fetch(writer, 0, 5, false, partition), OptionalInt.empty())
                 .orElseThrow()
                 .resolve(blocks::complete));
@@ -184,10 +227,30 @@ class ExecutorsInPodsTest implements Observer {
         Files.createSymbolicLink(directory.resolve("application"), Path.of(application));
     }
 
+    /** Returns its one data file, once the file system's clock has moved on. */
+    private Path executorIn(String namespace, String pod) throws IOException {
+        hook(pod, "spark-1");
+        logStart(namespace, pod);
+        Path data = write("pods/" + pod + EMPTY_DIR + "spark-local-dir-1/blockmgr-" + pod);
+        await().until(() -> Files.getLastModifiedTime(Files.write(node.resolve("now"), new byte[1]))
+                        .compareTo(Files.getLastModifiedTime(data))
+                > 0);
+        return data;
+    }
+
+    private Path logOf(String namespace, String pod) throws IOException {
+        return Files.createDirectories(
+                        node.resolve("logs/%s_sort-exec-1_%s/spark-kubernetes-executor".formatted(namespace, pod)))
+                .resolve("0.log");
+    }
+
     private Path logStart(String pod) throws IOException {
+        return logStart("jobs", pod);
+    }
+
+    private Path logStart(String namespace, String pod) throws IOException {
         return log(
-                Files.createDirectories(node.resolve("logs/jobs_sort-exec-1_" + pod + "/spark-kubernetes-executor"))
-                        .resolve("0.log"),
+                logOf(namespace, pod),
                 "Created local directory at /var/data/spark-7/blockmgr-" + pod,
                 "Starting executor ID 1 on host 192.0.2.7");
     }

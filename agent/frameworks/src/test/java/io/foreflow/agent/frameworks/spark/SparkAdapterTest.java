@@ -98,6 +98,15 @@ class SparkAdapterTest implements Observer {
     }
 
     @Test
+    void aLogCannotNameTheDirectoriesThatAnotherApplicationHasRegistered() throws Exception {
+        write(directories, 5, 10);
+        register(new ExecutorId("app-2", "0"), directories);
+        logStart();
+
+        assertThat(fetch(5)).isEmpty();
+    }
+
+    @Test
     void followsADiskAgainThatWasAway() throws Exception {
         logStart();
         for (int map = 0; map < 8; map++) {
