@@ -1,5 +1,6 @@
 package io.foreflow.agent.frameworks;
 
+import io.foreflow.agent.frameworks.files.Limit;
 import io.foreflow.agent.frameworks.files.LimitsReached;
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.common.model.MapOutput;
@@ -45,6 +46,9 @@ public interface Adapter extends AutoCloseable {
     default List<TaskFiles> taskFiles() {
         return List.of();
     }
+
+    /** For a limit that the scheduler keeps. */
+    default void reached(String application, Limit limit) {}
 
     Sight sight();
 

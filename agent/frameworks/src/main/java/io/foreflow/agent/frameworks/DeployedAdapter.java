@@ -2,6 +2,7 @@ package io.foreflow.agent.frameworks;
 
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
+import io.foreflow.agent.frameworks.files.Limit;
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.model.MapOutput;
@@ -33,6 +34,11 @@ public abstract class DeployedAdapter implements Adapter {
     @Override
     public final List<TaskFiles> taskFiles() {
         return deployment.disks().stream().map(Volume::taskFiles).toList();
+    }
+
+    @Override
+    public final void reached(String application, Limit limit) {
+        deployment.limits().add(application, limit);
     }
 
     @Override

@@ -8,6 +8,7 @@ public enum Limit {
     EXECUTORS("the map outputs of one of its executors are forgotten until they are fetched"),
     LOG_TEXT("its further lists of directories, and what its further logs say of tasks, are not kept"),
     PARTITIONS("its widest map outputs go unmanaged"),
+    BLOCKS("one of its shuffles is neither read ahead nor predicted"),
     PROFILES("what its adaptive tasks will read is not predicted from their logs"),
     TASK_FILES("its further temporary files are left to the kernel");
 

@@ -1,6 +1,5 @@
 package io.foreflow.agent.frameworks.kubernetes;
 
-import java.util.stream.Stream;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.foreflow.agent.frameworks.files.Directories;
@@ -13,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * This node's pods, as its kubelet lays them out. The API server is not asked, since a pod's description there holds Spark's
