@@ -1,6 +1,5 @@
 package io.foreflow.hook.door;
 
-import java.util.function.Function;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.foreflow.hook.protocol.Offer;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
