@@ -1,9 +1,11 @@
 package io.foreflow.agent.doctor;
 
+import static io.foreflow.common.model.CodePoints.pairOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.doctor.MarkChecks.Probe;
+import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.SettingsFile;
 import java.io.IOException;
@@ -22,30 +24,32 @@ class MarkChecksTest {
 
     @Test
     void onlyALeafThatSendsEachMarkToASpineOfItsOwnPasses() throws IOException {
-        assertThat(levels("paths-and-classes", leaf(dscp -> dscp / 2 % 4))).containsExactly(Level.OK);
-        assertThat(levels("paths", leaf(dscp -> dscp / 2))).containsExactly(Level.OK);
+        assertThat(levels("paths-and-classes", leaf(dscp -> pairOf(dscp) % 4))).containsExactly(Level.OK);
+        assertThat(levels("paths", leaf(dscp -> pairOf(dscp)))).containsExactly(Level.OK);
 
         assertThat(levels("paths", leaf(dscp -> 0))).containsExactly(Level.WARN);
         assertThat(levels("paths", (flow, dscp) -> Optional.empty())).containsExactly(Level.WARN);
-        assertThat(levels("paths-and-classes", leaf(dscp -> (dscp / 2 + dscp / 8) % 4)))
+        assertThat(levels("paths-and-classes", leaf(dscp -> (pairOf(dscp) + pairOf(dscp) / 4) % 4)))
                 .containsExactly(Level.WARN);
-        assertThat(levels("paths-and-classes", leaf(dscp -> (dscp / 2 + dscp / 16) % 4)))
+        assertThat(levels("paths-and-classes", leaf(dscp -> (pairOf(dscp) + pairOf(dscp) / 8) % 4)))
                 .containsExactly(Level.WARN);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 5, 7})
+    @ValueSource(ints = {1, 7, 9, 15})
     void aMarkWithNoRuleFailsWhereverItsProbesAreHashed(int lacking) throws IOException {
-        assertThat(levels("paths", leaf(dscp -> dscp == lacking ? NO_RULE : dscp / 2)))
+        assertThat(levels("paths", leaf(dscp -> dscp == lacking ? NO_RULE : pairOf(dscp))))
                 .containsExactly(Level.WARN);
-        assertThat(levels("paths", (flow, dscp) -> Optional.of("spine" + (dscp == 0 ? lacking : dscp) / 2)))
+        assertThat(levels("paths", (flow, dscp) -> Optional.of("spine" + pairOf(dscp == 0 ? lacking : dscp))))
                 .containsExactly(Level.WARN);
     }
 
     @Test
     void theMarksOfEveryClassNeedTheirRules() throws IOException {
-        for (int lacking : IntStream.range(0, 20).map(mark -> 2 * mark + 1).toArray()) {
-            assertThat(levels("paths-and-classes", leaf(dscp -> dscp == lacking ? NO_RULE : dscp / 2 % 4)))
+        for (int lacking : IntStream.range(0, 16)
+                .map(pair -> new CodePoints(4, 4).of(pair % 4, pair / 4))
+                .toArray()) {
+            assertThat(levels("paths-and-classes", leaf(dscp -> dscp == lacking ? NO_RULE : pairOf(dscp) % 4)))
                     .as("without a rule for DSCP %d", lacking)
                     .containsExactly(Level.WARN);
         }
@@ -53,16 +57,16 @@ class MarkChecksTest {
 
     /** The first are all the marks of spine 1, and the second is one of them. */
     @ParameterizedTest
-    @CsvSource({"3, 8", "19, 40"})
+    @CsvSource({"1, 4", "9, 16"})
     void marksThatGetNoAnswerFailAndTheirSpineIsAskedNoMore(int first, int step) throws IOException {
-        Probe sound = leaf(dscp -> dscp / 2 % 4);
+        Probe sound = leaf(dscp -> pairOf(dscp) % 4);
         List<Integer> unanswered = new ArrayList<>();
 
         assertThat(levels("paths-and-classes", (flow, dscp) -> {
-                    if (dscp % step != first) {
+                    if (pairOf(dscp) % step != first) {
                         return sound.secondHop(flow, dscp);
                     }
-                    unanswered.add(dscp);
+                    unanswered.add(pairOf(dscp));
                     return Optional.empty();
                 }))
                 .containsExactly(Level.WARN);

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Steers a real connection, whose server's end stands for one in a hooked server. */
 class HookedMarksTest {
     private static final Steering SECOND_SPINE = new Steering(Steering.Basis.ASSIGNMENT, 2, 0);
-    private static final int ITS_MARK = 3;
+    private static final int ITS_MARK = 7;
 
     private final HookedHost host = new HookedHost();
     private final Server server = host.service();

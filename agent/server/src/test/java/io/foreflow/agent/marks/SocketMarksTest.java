@@ -17,7 +17,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     private final List<Long> steered = new ArrayList<>();
     private boolean leased = true;
     private final SocketMarks marks =
-            new SocketMarks(new CodePoints(4, 5), nanos -> leased ? 100 * MILLI : 0, steered::add);
+            new SocketMarks(new CodePoints(4, 4), nanos -> leased ? 100 * MILLI : 0, steered::add);
     private final SocketMarks.Mark mark = marks.on(this);
     private Flight flight = FLOWING;
     private int dscp;
@@ -48,7 +48,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     void aMarkHoldsTheSpineAndTheClass() {
         steer(3, 7);
 
-        assertThat(dscp).isEqualTo(37);
+        assertThat(dscp).isEqualTo(38);
         assertThat(steered).containsExactly(nowNanos);
     }
 
@@ -58,12 +58,12 @@ class SocketMarksTest implements SocketMarks.Socket {
         steer(2, 0);
         assertThat(dscp).isEqualTo(1);
         pass(2000);
-        assertThat(dscp).isEqualTo(3);
+        assertThat(dscp).isEqualTo(7);
 
         flight = new Flight(0, 0, MILLI, MILLI, 210 * MILLI);
         steer(1, 0);
         steer(4, 0);
-        assertThat(dscp).isEqualTo(7);
+        assertThat(dscp).isEqualTo(15);
     }
 
     @Test
@@ -88,7 +88,7 @@ class SocketMarksTest implements SocketMarks.Socket {
         pass(1975);
         assertThat(dscp).isZero();
         pass(25);
-        assertThat(dscp).isEqualTo(3);
+        assertThat(dscp).isEqualTo(7);
     }
 
     @Test
@@ -103,7 +103,7 @@ class SocketMarksTest implements SocketMarks.Socket {
         marks.follow(Optional.of(new CodePoints(4, 1)));
         steer(2, 7);
         marks.follow(Optional.of(new CodePoints(4, 1)));
-        assertThat(dscp).isEqualTo(3);
+        assertThat(dscp).isEqualTo(7);
     }
 
     @Test

@@ -200,16 +200,21 @@ public record LinuxRules(Topology topology, CodePoints codes) {
                 + "END\n";
     }
 
-    /** Lines for {@code tc -batch} that set the rates of a port's {@link #queues}. */
+    /**
+     * Lines for {@code tc -batch} that set the rates of a port's {@link #queues}. Classes only order shuffles among themselves, so
+     * class 0, which has all unmarked traffic, is promised one half of the link, and the others together the other half.
+     */
     public String rates(String port, long bytesPerSecond) {
         // A millisecond's worth, or timers would set the pace.
-        String burst = " cburst " + Math.max(12_000, bytesPerSecond / 1000) + " quantum 1514";
+        long burstBytes = Math.max(12_000, bytesPerSecond / 1000);
+        String line = "class replace dev " + port + " parent %s classid 1:%s htb rate %sbps ceil " + bytesPerSecond
+                + "bps burst " + burstBytes + " cburst " + burstBytes + " quantum 1514";
+        long half = 1 + bytesPerSecond / 2;
         long floor = 1 + (long) ((double) bytesPerSecond * CLASS_FLOOR);
-        return "class replace dev " + port + " parent 1: classid 1:1 htb rate " + bytesPerSecond + "bps burst "
-                + Math.max(12_000, bytesPerSecond / 1000) + burst + "\n"
-                + eachClass(linkClass -> "class replace dev " + port + " parent 1:1 classid 1:"
-                        + (FIRST_CLASS_ID + linkClass) + " htb rate " + floor + "bps ceil " + bytesPerSecond
-                        + "bps prio " + linkClass + burst);
+        return line.formatted("1:", 1, bytesPerSecond) + "\n" + line.formatted("1:1", 2, half) + "\n"
+                + eachClass(linkClass -> linkClass == 0
+                        ? line.formatted("1:1", FIRST_CLASS_ID, half)
+                        : line.formatted("1:2", FIRST_CLASS_ID + linkClass, floor) + " prio " + linkClass);
     }
 
     private String eachClass(IntFunction<String> line) {

@@ -60,7 +60,8 @@ public final class RulesCommand implements Runnable {
     }
 
     private static String meanings(CodePoints codes) {
-        StringBuilder table = new StringBuilder("DSCP  spine  class (0 is sent first, with unmarked traffic)\n");
+        StringBuilder table =
+                new StringBuilder("DSCP  spine  class (0 goes with unmarked traffic; of the rest, 1 is sent first)\n");
         for (int linkClass = 0; linkClass < codes.classes(); linkClass++) {
             for (int spine = 0; spine < codes.spines(); spine++) {
                 table.append("%4d  %5d  %5d%n".formatted(codes.of(spine, linkClass), spine, linkClass));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.CodePoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +92,25 @@ class RulesScriptTest {
     }
 
     @Test
+    void theClassesTogetherKeepAboutHalfOfALinkThatUnmarkedTrafficFills() throws Exception {
+        print("10.0.0.1", "10.1.0.1", "10.100.0.2,10.100.1.2", "100kbit/s");
+
+        String sent = onLeaf("""
+                sh rules; way host 10.0.0.1 10.1.0.1 >/dev/null; ip netns exec host ping -c1 -W5 10.1.0.1 >/dev/null
+                sent() { tc -s class show dev spine1 classid 1:$1 | sed -n 's/^ Sent \\([0-9]*\\).*/\\1/p'; }
+                both() { until [ $(($(sent 10) + $(sent 11))) -gt $1 ]; do sleep 0.05; done; }
+                for tos in 0 %d; do for i in $(seq 8); do
+                  ip netns exec host ping -q -l3 -i0.2 -s1000 -Q$tos -I 10.0.0.1 10.1.0.1 >/dev/null &
+                done; done
+                both 40000; unmarked=$(sent 10) marked=$(sent 11); both $((unmarked + marked + 50000))
+                unmarked=$(($(sent 10) - unmarked)) marked=$(($(sent 11) - marked))
+                echo $((100 * marked / (marked + unmarked)))
+                """.formatted(new CodePoints(2, 5).of(1, 1) << 2));
+
+        assertThat(Integer.parseInt(sent.strip())).as("the marked percentage").isBetween(35, 65);
+    }
+
+    @Test
     void aPortThatIsDownIsNamedAndPassedOverUntilItReturns() throws Exception {
         print("10.0.0.1", "10.1.0.1", "10.100.0.2,10.100.1.2");
 
@@ -171,10 +191,14 @@ class RulesScriptTest {
     }
 
     private void print(String near, String far, String hops) throws IOException {
+        print(near, far, hops, "1Gbit/s");
+    }
+
+    private void print(String near, String far, String hops, String uplink) throws IOException {
         Path topology = Files.writeString(directory.resolve("topology.yaml"), """
-                {spines: 2, uplink: 1Gbit/s, marks: paths-and-classes,
+                {spines: 2, uplink: %s, marks: paths-and-classes,
                  hosts: [{name: a, address: '%s', rack: 0}, {name: b, address: '%s', rack: 1}]}
-                """.formatted(near, far));
+                """.formatted(uplink, near, far));
         Files.writeString(
                 directory.resolve("rules"),
                 CommandLine.populateCommand(

@@ -63,12 +63,9 @@ final class ServerSplice extends Splice {
     /** Undoes {@link CodePoints#of}, as a switch's rules do. */
     @Override
     void steer() {
-        int dscp = mark.getAsInt();
-        int pair = dscp / 2;
+        int pair = CodePoints.pairOf(mark.getAsInt());
         tunnel.steer(
-                dscp == CodePoints.UNMARKED
-                        ? Steering.DEFAULT
-                        : new Steering(Steering.Basis.ASSIGNMENT, 1 + pair % spines, pair / spines),
+                pair < 0 ? Steering.DEFAULT : new Steering(Steering.Basis.ASSIGNMENT, 1 + pair % spines, pair / spines),
                 large);
     }
 }
