@@ -4,31 +4,27 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.foreflow.hook.protocol.Door;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the knocks of hooks. Any local user may knock, since an executor's hook runs as its job's user. */
 public final class HookDoor implements AutoCloseable {
-    static final int HOOKS_PER_USER_MAX = 128;
-
     private static final Logger LOG = LoggerFactory.getLogger(HookDoor.class);
-    private static final int HOOKS_MAX = 512;
-    private static final int KNOCKS_PER_LOOK_MAX = 4096;
+
+    /** Users can leave what the agent cannot delete. A look goes through all of it, and later ones are left out to keep to this. */
+    private static final int ENTRIES_PER_LOOK = 8192;
 
     /** Hooks knock soon after an agent's start, and later only as their own JVMs start, which takes seconds. */
     private static final long EAGER_LOOK_MILLIS = 20;
@@ -57,10 +53,11 @@ public final class HookDoor implements AutoCloseable {
 
     private final Path door;
     private final Terms terms;
-    private final Set<HookLink> links = ConcurrentHashMap.newKeySet();
+    private final Places<HookLink> links = new Places<>();
     private final ScheduledExecutorService porter =
             Executors.newSingleThreadScheduledExecutor(task -> HookLink.thread("hook-door", task));
     private Claim claim;
+    private long owedEntries;
     private String lastTrouble = "";
     private volatile Optional<String> whyLost = Optional.empty();
 
@@ -94,12 +91,24 @@ public final class HookDoor implements AutoCloseable {
         if (porter.isShutdown() || !isClaimed()) {
             return;
         }
-        for (Path knock : knocks()) {
-            try {
-                answer(knock);
-            } catch (IOException | RuntimeException e) {
-                complain(e);
+        owedEntries = Math.max(0, owedEntries - ENTRIES_PER_LOOK);
+        if (owedEntries > 0) {
+            return;
+        }
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(door.resolve(Door.KNOCKS))) {
+            for (Path knock : entries) {
+                if (porter.isShutdown()) {
+                    return;
+                }
+                owedEntries++;
+                try {
+                    answer(knock);
+                } catch (IOException | RuntimeException e) {
+                    complain(e);
+                }
             }
+        } catch (IOException | DirectoryIteratorException e) {
+            complain(e);
         }
     }
 
@@ -120,15 +129,6 @@ public final class HookDoor implements AutoCloseable {
         }
     }
 
-    private List<Path> knocks() {
-        try (Stream<Path> entries = Files.list(door.resolve(Door.KNOCKS))) {
-            return entries.limit(KNOCKS_PER_LOOK_MAX).toList();
-        } catch (IOException | UncheckedIOException e) {
-            complain(e);
-            return List.of();
-        }
-    }
-
     private void answer(Path knock) throws IOException {
         String name = knock.getFileName().toString();
         if (!NAME.matcher(name).matches()
@@ -138,9 +138,8 @@ public final class HookDoor implements AutoCloseable {
             return;
         }
         int uid = (Integer) Files.getAttribute(knock, "unix:uid", NOFOLLOW_LINKS);
-        if (links.size() < HOOKS_MAX
-                && links.stream().filter(link -> link.uid() == uid).count() < HOOKS_PER_USER_MAX) {
-            links.add(HookLink.start(Invitation.make(door, name), uid, terms));
+        if (links.makeRoom(uid, HookLink::close)) {
+            links.add(uid, HookLink.start(Invitation.make(door, name), uid, terms));
             Files.deleteIfExists(knock);
         }
     }
@@ -154,9 +153,11 @@ public final class HookDoor implements AutoCloseable {
 
     /** Every hook lets go at once. */
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
         porter.shutdown();
-        links.forEach(HookLink::close);
-        claim.close();
+        synchronized (this) {
+            links.forEach(HookLink::close);
+            claim.close();
+        }
     }
 }

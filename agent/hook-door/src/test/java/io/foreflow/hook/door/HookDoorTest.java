@@ -234,13 +234,34 @@ class HookDoorTest {
         openDoor();
         Path knocks = Door.in(directory()).resolve(Door.KNOCKS);
         Files.createFile(knocks.resolve(UUID.randomUUID().toString()));
-        for (int i = 0; i < HookDoor.HOOKS_PER_USER_MAX + 5; i++) {
-            String name = UUID.randomUUID().toString();
-            Files.createSymbolicLink(knocks.resolve(name), Path.of(name));
+        for (int i = 0; i < Places.PER_USER_MAX + 5; i++) {
+            knock(knocks);
         }
 
         await().until(() -> knocks.toFile().list().length == 5);
-        assertThat(Door.in(directory()).resolve(Door.PIPES).toFile().list()).hasSize(2 * HookDoor.HOOKS_PER_USER_MAX);
+        assertThat(Door.in(directory()).resolve(Door.PIPES).toFile().list()).hasSize(2 * Places.PER_USER_MAX);
+    }
+
+    /** No order of listing puts all the knocks first. */
+    @Test
+    void whatTheAgentCannotDeleteHidesNoKnock() throws Exception {
+        Path knocks = Files.createDirectories(Door.in(directory()).resolve(Door.KNOCKS));
+        Files.setAttribute(directory(), "unix:mode", 0755);
+        for (int i = 0; i < 6000; i++) {
+            Files.createFile(Files.createDirectory(knocks.resolve("litter" + i)).resolve("x"));
+        }
+        openDoor();
+
+        for (int i = 0; i < 50; i++) {
+            knock(knocks);
+        }
+
+        await().atMost(40, TimeUnit.SECONDS).until(() -> knocks.toFile().list().length == 6000);
+    }
+
+    private static void knock(Path knocks) throws IOException {
+        String name = UUID.randomUUID().toString();
+        Files.createSymbolicLink(knocks.resolve(name), Path.of(name));
     }
 
     private Path directory() {
