@@ -4,6 +4,7 @@
 
 **Cause.** The hook's 4 s began anew for each 2 MB, and after one miss every run waited for its turn at the disk.
 
-**Fix.** All holds of one read come to under 4 s. After that the DataNode reads on by itself. The cost: where a turn takes longer than that, scans take the head from each other, as without Foreflow.
+**Fix.** All holds of one read come to under 4 s. After that the DataNode reads on by itself. A scan takes no turn while its runs prove to be cached.
+The cost: where a turn takes longer than that, scans take the head from each other, as without Foreflow.
 
-**Test.** `DataNodeIT.theHoldsOfOneReadComeToUnderFourSeconds`.
+**Tests.** `DataNodeIT.theHoldsOfOneReadComeToUnderFourSeconds` and `DiskScansTest.aCachedScanWaitsForNoTurn`.

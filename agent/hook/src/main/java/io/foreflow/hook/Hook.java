@@ -14,6 +14,7 @@ public final class Hook {
     private static final int HEAP_SHARE = 16;
 
     private static volatile @Nullable Sites sites;
+    private static volatile @Nullable Patcher patcher;
 
     private Hook() {}
 
@@ -43,6 +44,18 @@ public final class Hook {
         }
     }
 
+    /** What Spark calls when it has made a server of any kind. */
+    public static void listening(Class<?> patched, Object owner) {
+        try {
+            Patcher known = patcher;
+            if (known != null) {
+                known.listening(patched, owner);
+            }
+        } catch (Throwable e) {
+            log("cannot tell what kind of server has started: " + e);
+        }
+    }
+
     private static void start(String directory, Instrumentation jvm) throws Exception {
 
         File jar = new File(
@@ -52,7 +65,9 @@ public final class Hook {
         sites = new Sites(OwnClasses.loadAll(jar), book, jvm);
         Link.start(book, directory, Hook::log);
         DataNodeSites.keepIn(book);
-        new Patcher(book).install(jvm);
+        Patcher made = new Patcher(book);
+        patcher = made;
+        made.install(jvm);
         System.setProperty(Door.LOADED_PROPERTY, directory);
     }
 

@@ -6,6 +6,9 @@ import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.security.ProtectionDomain;
+import java.util.Collections;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -14,10 +17,13 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Changes servers' code. A shuffle server gets only a call of {@link Hook#connected}, where it has set a connection up. */
+/** Changes servers' code. A shuffle server gets only a call of {@link Hook#connected}, where it has set a connection up, and Spark's one of {@link Hook#listening}. */
 final class Patcher implements ClassFileTransformer {
 
     private final Book book;
+
+    /** Spark's RPC loads the same classes as its shuffle, so they do not show that a JVM has a shuffle server. */
+    private final Map<ClassLoader, String> sparkVersions = Collections.synchronizedMap(new WeakHashMap<>());
 
     Patcher(Book book) {
 
@@ -31,6 +37,23 @@ final class Patcher implements ClassFileTransformer {
                 jvm.retransformClasses(loaded);
             }
         }
+    }
+
+    /** A {@code TransportContext} has made a server. */
+    void listening(Class<?> patched, Object context) throws ReflectiveOperationException {
+        Object settings = patched.getMethod("getConf").invoke(context);
+        if ("shuffle".equals(settings.getClass().getMethod("getModuleName").invoke(settings))) {
+            String version = sparkVersions.remove(patched.getClassLoader());
+            if (version != null) {
+                book.serving(Server.SPARK, version);
+            }
+        }
+    }
+
+    /** For a hook that came after the server was made. Spark names a server's threads after its module. */
+    private static boolean hasShuffleServer() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().startsWith("shuffle-boss"));
     }
 
     @Override
@@ -53,7 +76,9 @@ final class Patcher implements ClassFileTransformer {
             } else {
                 reader.accept(new DataNodePatch(name, writer), 0);
             }
-            if (ofDataNode <= 0) {
+            if (server.framework.equals(Server.SPARK) && (earlier == null || !hasShuffleServer())) {
+                sparkVersions.put(loader, version);
+            } else if (ofDataNode <= 0) {
                 book.serving(server.framework, version);
             }
             return writer.toByteArray();
@@ -69,12 +94,15 @@ final class Patcher implements ClassFileTransformer {
             @Override
             public MethodVisitor visitMethod(int access, String name, String type, String generic, String[] thrown) {
                 MethodVisitor code = super.visitMethod(access, name, type, generic, thrown);
+                if (name.equals("createServer") && (access & Opcodes.ACC_STATIC) == 0) {
+                    return new CallAtReturn(code, owner, "listening", false);
+                }
                 // Reading a parameter that is not there would leave a class that fails to verify.
                 if (!name.equals(method) || (access & Opcodes.ACC_STATIC) != 0 || !type.startsWith("(L")) {
                     return code;
                 }
                 found[0] = true;
-                return new CallAtReturn(code, owner);
+                return new CallAtReturn(code, owner, "connected", true);
             }
         };
         reader.accept(visitor, 0);
@@ -85,10 +113,14 @@ final class Patcher implements ClassFileTransformer {
 
     private static final class CallAtReturn extends MethodVisitor {
         private final String owner;
+        private final String site;
+        private final boolean withParameter;
 
-        CallAtReturn(MethodVisitor code, String owner) {
+        CallAtReturn(MethodVisitor code, String owner, String site, boolean withParameter) {
             super(Opcodes.ASM9, code);
             this.owner = owner;
+            this.site = site;
+            this.withParameter = withParameter;
         }
 
         @Override
@@ -96,12 +128,14 @@ final class Patcher implements ClassFileTransformer {
             if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
                 super.visitLdcInsn(Type.getObjectType(owner));
                 super.visitVarInsn(Opcodes.ALOAD, 0);
-                super.visitVarInsn(Opcodes.ALOAD, 1);
+                if (withParameter) {
+                    super.visitVarInsn(Opcodes.ALOAD, 1);
+                }
                 super.visitMethodInsn(
                         Opcodes.INVOKESTATIC,
                         Type.getInternalName(Hook.class),
-                        "connected",
-                        "(Ljava/lang/Class;Ljava/lang/Object;Ljava/lang/Object;)V",
+                        site,
+                        "(Ljava/lang/Class;Ljava/lang/Object;" + (withParameter ? "Ljava/lang/Object;)V" : ")V"),
                         false);
             }
             super.visitInsn(opcode);

@@ -3,7 +3,6 @@ package io.foreflow.hook;
 import static io.foreflow.hook.rig.SmallHdfs.FILE_BYTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Events.Reason;
@@ -14,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -26,16 +24,13 @@ class DataNodeIT extends OnHost {
     private static final Duration LONG = Duration.ofSeconds(100);
 
     @Test
-    void onlyAReadThatMissesWaitsAndItGoesChunkByChunk() throws Exception {
-        host.startHdfs("write", "range:7:9000000", "range:1001:5000000", "stream:20000000:20000100");
+    void aReadGoesChunkByChunk() throws Exception {
+        host.startHdfs("write", "range:1001:5000000", "stream:20000000:20000100");
         MockAgent agent = host.agent(LONG, LONG);
         BlockCall block = write(agent);
         assertThat(block.fileBytes).isEqualTo(FILE_BYTES);
         assertThat(Path.of(block.checksumFile)).isRegularFile();
-        assertThat(block.device).isEqualTo(Files.getAttribute(home, "unix:dev"));
-        assertThat(step().get()).isEqualTo("right");
 
-        evict(block);
         Future<String> read = step();
         Event opened = agent.awaitHeard("opened", 1).get(0);
         BlockCall call = BlockCall.decode(opened.call());
@@ -51,7 +46,6 @@ class DataNodeIT extends OnHost {
                 .hasSize(3)
                 .anyMatch(asked -> asked.fields().get(2).equals(true));
 
-        evict(block);
         Future<String> abandoned = step();
         Event stream = agent.awaitHeard("opened", 2).get(1);
         assertThat(BlockCall.decode(stream.call()).end).isEqualTo(FILE_BYTES);
@@ -66,22 +60,19 @@ class DataNodeIT extends OnHost {
         String all = "stream:0:" + FILE_BYTES;
         host.startHdfs("write", "range:0:5000000", all, all);
         MockAgent stubborn = host.agent(Duration.ofMillis(500), LONG);
-        BlockCall block = write(stubborn);
-        evict(block);
+        write(stubborn);
         assertThat(step().get()).isEqualTo("right");
         stubborn.awaitHeard("ended", 1);
         assertThat(stubborn.heard("passed")).anyMatch(passed -> passed.fields().get(2) == Reason.LIMIT);
         stubborn.close();
 
         MockAgent agent = host.agent(LONG, LONG);
-        evict(block);
         Future<String> read = step();
         agent.awaitHeard("asked", 1);
         agent.renewing(false);
         assertThat(read.get()).isEqualTo("right");
 
         agent.renewing(true);
-        evict(block);
         read = step();
         agent.awaitHeard("opened", 2);
         agent.close();
@@ -92,7 +83,7 @@ class DataNodeIT extends OnHost {
     void theHoldsOfOneReadComeToUnderFourSeconds() throws Exception {
         host.startHdfs("write", "stream:0:" + FILE_BYTES);
         MockAgent agent = host.agent(LONG, LONG);
-        evict(write(agent));
+        write(agent);
 
         Future<String> read = step();
         long stream = agent.awaitHeard("opened", 1).get(0).number(1);
@@ -108,14 +99,39 @@ class DataNodeIT extends OnHost {
     @Test
     void aShortReadIsLeftAloneUnlessItIsOfAFooter() throws Exception {
         host.startHdfs("write", "range:100000:165536", "range:" + (FILE_BYTES - 8) + ":" + FILE_BYTES);
-        MockAgent agent = host.agent();
-        agent.holding(false);
-        evict(write(agent));
+        MockAgent agent = host.agent(Duration.ofMillis(500), LONG);
+        write(agent);
 
         assertThat(List.of(step().get(), step().get())).containsOnly("right");
 
         assertThat(BlockCall.decode(agent.awaitHeard("opened", 1).get(0).call()).start)
                 .isEqualTo(FILE_BYTES - 8);
+    }
+
+    /** Whatever looked at the files would find none. */
+    @Test
+    void aReadIsToldOfWithNoLookAtItsDisk() throws Exception {
+        host.startHdfs("write", "range:0:5000000");
+        MockAgent agent = host.agent();
+        BlockCall block = write(agent);
+        Files.move(Path.of(block.file).getParent(), home.resolve("away"));
+
+        var unused = step();
+
+        assertThat(BlockCall.decode(agent.awaitHeard("opened", 1).get(0).call()).file)
+                .isEqualTo(block.file);
+    }
+
+    @Test
+    void noReadIsHeldWhileTheDataNodeIsShortOfThreads() throws Exception {
+        host.startHdfs("write", "crowd", "range:0:5000000");
+        MockAgent agent = host.agent();
+        write(agent);
+
+        assertThat(List.of(step().get(), step().get())).containsOnly("right");
+
+        assertThat(agent.heard("opened")).isEmpty();
+        assertThat(agent.awaitHeard("stoodAside", 1).toString()).contains("over half of its 64 clients");
     }
 
     private BlockCall write(MockAgent agent) throws Exception {
@@ -127,12 +143,5 @@ class DataNodeIT extends OnHost {
         FutureTask<String> answer = new FutureTask<>(host.server()::ask);
         new Thread(answer).start();
         return answer;
-    }
-
-    private void evict(BlockCall block) throws Exception {
-        assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(home).type()), "the files must be on a device");
-        String script = "sync \"$0\" && dd if=\"$0\" iflag=nocache count=0";
-        assertThat(new ProcessBuilder("sh", "-c", script, block.file).start().waitFor())
-                .isZero();
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.foreflow.hook.protocol.Events.Reason;
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.rig.Fetcher;
 import io.foreflow.hook.rig.HadoopLine;
@@ -137,6 +138,24 @@ class HadoopIT extends OnHost {
         assertThat(host.agent().heard("sentEarlier"))
                 .map(sent -> sent.number(2))
                 .containsExactly(3L);
+    }
+
+    /** The agent releases nothing. */
+    @Test
+    void noReplyIsHeldTowardsItsClientsDeadlineOrTheServersLimitOnConnections() throws Exception {
+        MapOutputs outputs = host.start(line, encrypted, "-Dmapreduce.shuffle.max.connections=8")
+                .mapOutputs(2, 1000);
+        MockAgent agent = host.agent(Duration.ofSeconds(4), Duration.ofSeconds(20));
+
+        host.fetcher().calling("AHC/2.1").ask(outputs).expect(outputs);
+        Fetcher held = host.fetcher().ask(outputs);
+        for (int crowd = 0; crowd < 4; crowd++) {
+            host.fetcher().ask(outputs);
+        }
+        held.expect(outputs);
+
+        agent.awaitHeard("answered", 4);
+        assertThat(agent.heard("passed")).noneMatch(passed -> passed.fields().get(2) == Reason.LIMIT);
     }
 
     /** On Netty 3 the server then writes an error's report behind the maps that it has begun. */

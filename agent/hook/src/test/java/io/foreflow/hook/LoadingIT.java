@@ -98,6 +98,7 @@ class LoadingIT extends OnHost {
         shuffle.fetch(older, 0).awaitEveryByte();
         assertThatItSchedules(agent);
         assertThat(agent.heard("hello")).hasSize(1);
+        assertThat(agent.heard("serving")).hasSize(1);
     }
 
     @Test
@@ -132,9 +133,7 @@ class LoadingIT extends OnHost {
 
         shuffle.fetch(host.reducer(), 0).awaitEveryByte();
 
-        assertThat(host.agent().heard())
-                .extracting(MockAgent.Event::name)
-                .containsExactly("hello", "serving", "replayed");
+        assertThat(host.agent().heard()).extracting(MockAgent.Event::name).containsExactly("hello", "replayed");
     }
 
     @Test

@@ -15,7 +15,10 @@ public final class BlockCall {
     public static final String FRAMEWORK = "hdfs";
     public static final int CHUNK_BYTES = 2 << 20;
 
-    /** With no link in it, as has {@link #checksumFile}. */
+    /** No device has this number. Finding the real one may wait for a disk, so a hook leaves that to the agent. */
+    public static final long UNRESOLVED = 0;
+
+    /** With no link in it, as has {@link #checksumFile}, unless the device is {@link #UNRESOLVED}. */
     public final String file;
 
     public final String checksumFile;

@@ -89,10 +89,18 @@ public final class Book {
             crowded.remove(framework);
         } else if (crowded.add(framework)) {
             gates.values().forEach(Gate::poke);
+            if (hasActiveAgent()) {
+                complain(framework, "nothing is held while the server has over half of its " + limit + " clients");
+            }
         }
     }
 
-    boolean isCrowded(String framework) {
+    /** Whether the agent did more than watch when it was last heard. */
+    public boolean hasActiveAgent() {
+        return lease.asksForHolds();
+    }
+
+    public boolean isCrowded(String framework) {
         return crowded.contains(framework);
     }
 

@@ -82,6 +82,7 @@ public final class Gate {
     }
 
     public void opened(long key, int chunks, byte[] call) {
+        isOutOfTime = false;
         if (!over && chunks > 0 && !streams.containsKey(key) && spend(Stream.heapBytes(call))) {
             Stream stream = new Stream(this, book.nextNumber(), key, chunks, call);
             streams.put(key, stream);
@@ -141,7 +142,7 @@ public final class Gate {
         }
     }
 
-    /** The client can bear no more delay. What is held goes soon, and later requests are only told of. */
+    /** The client can bear no more delay. What is held goes soon, and requests are only told of until the next stream opens. */
     public void holdNoMore() {
         isOutOfTime = true;
         poke();

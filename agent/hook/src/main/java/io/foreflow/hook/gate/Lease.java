@@ -45,6 +45,10 @@ final class Lease {
         term = new Term(0, 0, 0);
     }
 
+    boolean asksForHolds() {
+        return term.holdNanos > 0;
+    }
+
     boolean allowsHolds(long nowNanos) {
         Term now = term;
         return now.holdNanos > 0 && nowNanos - now.startNanos < now.holdNanos;

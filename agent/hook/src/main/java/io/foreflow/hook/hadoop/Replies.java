@@ -6,6 +6,7 @@ import io.foreflow.hook.gate.Connection;
 import io.foreflow.hook.gate.Gate;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replies {
     private static final Pattern MAPS = Pattern.compile("[?&]map=([^&]+)");
 
+    /** AsyncHttpClient, which Tez can use, limits the time of a whole request. No sign of life gives any of that back. */
+    private static final Pattern HAS_DEADLINE = Pattern.compile("(AHC|NING)/");
+
     /** One of the two writes that the server makes for a map. */
     public interface Write {
         /** The connection has closed. Frees what the write holds, and tells the server that it failed. */
@@ -28,8 +32,8 @@ public final class Replies {
 
     /** The map's name and sizes, which take at least 41 bytes. */
     public interface Header extends Write {
-        /** Sends one more of its bytes, unless that is the last, on which the reducer reserves memory for the map. */
-        void trickle();
+        /** Sends one more of its bytes. Returns false if only the last is left, on which the reducer reserves memory for the map. */
+        boolean trickle();
 
         void sendRest();
     }
@@ -40,6 +44,7 @@ public final class Replies {
     }
 
     private final Gate gate;
+    private final Runnable countClients;
     /** Of one map, or on Netty 3 of up to {@code mapreduce.shuffle.max.session-open-files}. */
     private final ArrayDeque<Write> waiting = new ArrayDeque<>(2);
 
@@ -50,9 +55,12 @@ public final class Replies {
     private int maps;
     private int mapsAllowed;
     private int mapsBegun;
+    private boolean hasDeadline;
     private boolean leftAlone;
 
-    public Replies(Book book, Connection connection) {
+    public Replies(Book book, Connection connection, IntSupplier serversConnections, int connectionsMax) {
+        countClients = () -> book.countClients(Server.HADOOP, serversConnections.getAsInt(), connectionsMax);
+        countClients.run();
         gate = new Gate(book, Server.HADOOP, connection, this::allow, this::trickle);
     }
 
@@ -61,10 +69,11 @@ public final class Replies {
     }
 
     /** A request is about to go to the server. */
-    public void requested(String pathAndQuery) {
+    public void requested(String pathAndQuery, @Nullable String userAgent) {
         // No fetcher asks again in mid-reply, and the server would mix the two replies' writes.
         interrupt();
         target = pathAndQuery;
+        hasDeadline = userAgent != null && HAS_DEADLINE.matcher(userAgent).lookingAt();
     }
 
     /** The server has written the head of a reply with status 200, so it has checked the request's signature. */
@@ -79,6 +88,10 @@ public final class Replies {
             mapsAllowed = 0;
             mapsBegun = 0;
             gate.opened(++reply, maps, call.getBytes(StandardCharsets.ISO_8859_1));
+            countClients.run();
+            if (hasDeadline) {
+                gate.holdNoMore();
+            }
             for (int map = 0; map < maps; map++) {
                 if (!gate.holds(reply, map, false, map)) {
                     allow(map);
@@ -166,8 +179,8 @@ public final class Replies {
     /** A reducer's timeout starts again at any byte, and a header's bytes need no disk. */
     private void trickle() {
         Write next = waiting.peek();
-        if (next instanceof Header) {
-            ((Header) next).trickle();
+        if (next instanceof Header && !((Header) next).trickle()) {
+            gate.holdNoMore();
         }
     }
 

@@ -4,15 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.protocol.BlockCall;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** What a patched DataNode calls. One thread serves a read from its beginning to its end. No exception leaves this class. */
 public final class DataNodeSites {
-    /** A shorter read, such as HBase's, has nothing to gain unless it is a footer's. Even a look at its pages costs it a tenth. */
+    /** A shorter read, such as HBase's, has nothing to gain unless it is a footer's. */
     private static final long LOOK_UP_BYTES = 128 << 10;
 
-    private static final ThreadLocal<@Nullable BlockRead> READ = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable GatedRead> READ = new ThreadLocal<>();
 
     private static volatile @Nullable Book book;
 
@@ -26,11 +25,15 @@ public final class DataNodeSites {
         readEnds();
         try {
             Book known = requireNonNull(book);
-            boolean isLookUp = length < LOOK_UP_BYTES && offset + length < Replica.claimedBytes(dataNode, block);
-            if (known.hasAgent() && offset >= 0 && !isLookUp) {
-                BlockRead read = new BlockRead(known, Replica.of(dataNode, block), client, offset, length);
-                READ.set(read);
-                read.reach(offset);
+            if (isScheduled(dataNode, known)) {
+                DataNodes nodes = DataNodes.like(dataNode);
+                boolean isLookUp = length < LOOK_UP_BYTES && offset + length < nodes.claimedBytes(block);
+                BlockCall call = isLookUp ? null : nodes.call(dataNode, block, offset, length, client);
+                if (call != null) {
+                    GatedRead read = new GatedRead(known, call);
+                    READ.set(read);
+                    read.reach(offset);
+                }
             }
         } catch (Throwable e) {
             giveUp(e);
@@ -40,7 +43,7 @@ public final class DataNodeSites {
     /** Returns how far the DataNode is to read ahead by itself. Beside an agent, that would only cost seeks. */
     public static long sending(long readAheadBytes, long offset) {
         try {
-            BlockRead read = READ.get();
+            GatedRead read = READ.get();
             if (read != null) {
                 read.reach(offset);
                 return read.isScheduled() ? 0 : readAheadBytes;
@@ -53,7 +56,7 @@ public final class DataNodeSites {
 
     public static void readEnds() {
         try {
-            BlockRead read = READ.get();
+            GatedRead read = READ.get();
             if (read != null) {
                 READ.remove();
                 read.end();
@@ -66,16 +69,23 @@ public final class DataNodeSites {
     public static void written(Object dataNode, Object block) {
         try {
             Book known = requireNonNull(book);
-            if (known.hasAgent()) {
-                Replica replica = Replica.of(dataNode, block);
-                known.accepted(
-                        BlockCall.FRAMEWORK,
-                        replica.call(0, replica.sizeBytes, "").encode(),
-                        false);
+            BlockCall call = isScheduled(dataNode, known)
+                    ? DataNodes.like(dataNode).call(dataNode, block, 0, Long.MAX_VALUE, "")
+                    : null;
+            if (call != null) {
+                known.accepted(BlockCall.FRAMEWORK, call.encode(), false);
             }
         } catch (Throwable e) {
             complain(e);
         }
+    }
+
+    private static boolean isScheduled(Object dataNode, Book known) throws ReflectiveOperationException {
+        if (!known.hasActiveAgent()) {
+            return false;
+        }
+        DataNodes.like(dataNode).countClients(dataNode, known);
+        return !known.isCrowded(BlockCall.FRAMEWORK);
     }
 
     private static void giveUp(Throwable cause) {
@@ -87,12 +97,9 @@ public final class DataNodeSites {
         }
     }
 
-    /** A block that is missing or unreadable is for the DataNode to find and to report. */
     private static void complain(Throwable cause) {
         try {
-            if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
-                requireNonNull(book).complain(BlockCall.FRAMEWORK, "a block met " + cause);
-            }
+            requireNonNull(book).complain(BlockCall.FRAMEWORK, "a block met " + cause);
         } catch (Throwable e) {
             // The DataNode would take an exception for a fault of its disk.
         }

@@ -26,8 +26,9 @@ final class GatedRead {
         gate.opened(KEY, call.chunks(), call.encode());
     }
 
+    /** Returns when the DataNode may read at this offset. It rounds a read outwards, to whole checksums. */
     void reach(long offset) throws InterruptedException {
-        while (asked <= call.chunkAt(offset)) {
+        while (asked <= call.chunkAt(Math.min(offset, call.end - 1))) {
             isHeld = gate.holds(KEY, asked++, false, this);
             wasHeld |= isHeld;
             while (isHeld) {

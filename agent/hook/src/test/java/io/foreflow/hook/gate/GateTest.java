@@ -355,6 +355,18 @@ class GateTest {
         assertThat(failed).isBetween(500, 2000);
     }
 
+    @Test
+    void aReplyGoesWhenItsHeaderHasNoByteLeftForASignOfLife() {
+        ToyShuffleHandler server = new ToyShuffleHandler(new Replies(rig.book, rig, () -> 1, 0), new Random(1));
+        server.answer(1);
+        rig.passMillis(163_990, true);
+        assertThat(server.gone).isEmpty();
+
+        rig.passMillis(20, true);
+
+        assertThat(server.gone).isEqualTo(server.written);
+    }
+
     /** The server keeps one to three maps open, and reducers hang up, beside all that goes wrong above. */
     @Test
     void everyWriteOfAReplyIsSentInOrderOrElseDiscardedOnce() {
@@ -362,7 +374,7 @@ class GateTest {
         for (int seed = 0; seed < 3000; seed++) {
             Random random = new Random(seed);
             Rig run = new Rig();
-            ToyShuffleHandler server = new ToyShuffleHandler(new Replies(run.book, run), random);
+            ToyShuffleHandler server = new ToyShuffleHandler(new Replies(run.book, run, () -> 1, 0), random);
             run.eventsUntilError = random.nextBoolean() ? random.nextInt(40) : -1;
             server.answer(1 + random.nextInt(20));
             for (int step = random.nextInt(30); step > 0; step--) {

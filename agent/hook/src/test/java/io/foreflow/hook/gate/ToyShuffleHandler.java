@@ -27,7 +27,7 @@ final class ToyShuffleHandler {
     void answer(int maps) {
         unwritten = maps;
         unfinished = maps;
-        replies.requested("/mapOutput?map=" + "m,".repeat(maps - 1) + "m&reduce=0");
+        replies.requested("/mapOutput?map=" + "m,".repeat(maps - 1) + "m&reduce=0", null);
         replies.accepted();
         for (int open = random.nextInt(3); open >= 0; open--) {
             writeMap();
@@ -82,8 +82,12 @@ final class ToyShuffleHandler {
     }
 
     private final class Header extends Part implements Replies.Header {
+        private int bytesLeft = 41;
+
         @Override
-        public void trickle() {}
+        public boolean trickle() {
+            return --bytesLeft > 0;
+        }
 
         @Override
         public void sendRest() {

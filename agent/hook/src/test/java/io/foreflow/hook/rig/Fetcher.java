@@ -17,11 +17,17 @@ import javax.crypto.spec.SecretKeySpec;
 public final class Fetcher implements AutoCloseable {
     public final Socket socket;
     public final DataInputStream in;
+    private String userAgent = "Java/17";
 
     Fetcher(Socket socket) throws IOException {
         this.socket = socket;
         socket.setSoTimeout(60_000);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    }
+
+    public Fetcher calling(String itself) {
+        userAgent = itself;
+        return this;
     }
 
     /** Returns once the server has accepted the request. */
@@ -40,8 +46,9 @@ public final class Fetcher implements AutoCloseable {
         mac.init(new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA1"));
         byte[] hash = mac.doFinal((socket.getPort() + outputs.target()).getBytes(UTF_8));
         socket.getOutputStream()
-                .write("GET %s HTTP/1.1\r\nUrlHash: %s\r\nname: mapreduce\r\nversion: 1.0.0\r\n\r\n"
-                        .formatted(outputs.target(), Base64.getEncoder().encodeToString(hash))
+                .write("GET %s HTTP/1.1\r\nuser-agent: %s\r\nUrlHash: %s\r\nname: mapreduce\r\nversion: 1.0.0\r\n\r\n"
+                        .formatted(
+                                outputs.target(), userAgent, Base64.getEncoder().encodeToString(hash))
                         .getBytes(UTF_8));
     }
 

@@ -2,8 +2,12 @@ package io.foreflow.hook.rig;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -13,12 +17,15 @@ import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 
 /**
  * {@code SmallHdfs DIRECTORY STEP...} is a NameNode, a DataNode and their client. Each line that it reads makes it take the next step
- * on its one file, and say whether the bytes were right. A step is {@code write}, {@code range:FROM:TO} or {@code stream:FROM:TO}.
+ * on its one file, and say whether the bytes were right. A step is {@code write}, {@code range:FROM:TO}, {@code stream:FROM:TO}
+ * or {@code crowd}, which takes most of the DataNode's threads.
  */
 public final class SmallHdfs {
     public static final int FILE_BYTES = 30_000_123;
 
     private static final Path FILE = new Path("/table");
+    private static final int THREADS_MAX = 64;
+    private static final List<Socket> CROWD = new ArrayList<>();
 
     private SmallHdfs() {}
 
@@ -44,6 +51,7 @@ public final class SmallHdfs {
         settings.set("fs.defaultFS", "hdfs://127.0.0.1:0");
         settings.set("dfs.namenode.name.dir", directory + "/names");
         settings.set("dfs.datanode.data.dir", directory + "/blocks");
+        settings.setInt("dfs.datanode.max.transfer.threads", THREADS_MAX);
         settings.set("dfs.datanode.hostname", "localhost");
         for (String key : new String[] {"namenode.http-", "datanode.", "datanode.http.", "datanode.ipc."}) {
             settings.set("dfs." + key + "address", "127.0.0.1:0");
@@ -70,6 +78,14 @@ public final class SmallHdfs {
                 out.write(bytes);
                 return true;
             }
+        }
+        if (step[0].equals("crowd")) {
+            URI node =
+                    URI.create("//" + hdfs.getFileBlockLocations(FILE, 0, 1)[0].getNames()[0]);
+            while (CROWD.size() < THREADS_MAX * 3 / 4) {
+                CROWD.add(new Socket(InetAddress.getLoopbackAddress(), node.getPort()));
+            }
+            return true;
         }
         int from = Integer.parseInt(step[1]);
         byte[] read = new byte[Integer.parseInt(step[2]) - from];

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Turns what one DataNode's hook says into scans. Any user may connect a hook, so a read that makes no sense, or finds no
@@ -30,6 +31,7 @@ public final class DataNode {
     private final int uid;
     private final Allowance heap;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Unplaced> unplaced = new Long2ObjectOpenHashMap<>();
 
     DataNode(Tables tables, Orders orders, int uid, Allowance heap) {
         this.tables = tables;
@@ -39,40 +41,44 @@ public final class DataNode {
     }
 
     public void written(byte[] bytes) {
-        decode(bytes).filter(call -> tables.memory.mustMakeRoom(call.fileBytes)).ifPresent(call -> tables.diskOf(call)
-                .ifPresent(disk -> {
-                    tables.droppedBytes.increment((double) call.fileBytes);
-                    disk.pages().flush(filesOf(call));
-                }));
+        decode(bytes)
+                .filter(call -> tables.memory.mustMakeRoom(call.fileBytes))
+                .ifPresent(named -> resolve(named, heapBytes(bytes), found -> found.ifPresent(this::flush)));
     }
 
     /** Returns whether it will release the stream's chunks. */
     public boolean opened(long stream, byte[] bytes) {
         ended(stream);
-        long heapBytes = READ_BYTES + 2L * bytes.length;
-        decode(bytes).ifPresent(call -> tables.diskOf(call).ifPresent(disk -> {
-            if (heap.take(heapBytes)) {
-                reads.put(stream, new Read(stream, call, disk, heapBytes));
-            }
-        }));
-        return reads.containsKey(stream);
+        Unplaced read = new Unplaced(stream, heapBytes(bytes));
+        unplaced.put(stream, read);
+        if (!decode(bytes)
+                .map(call -> resolve(call, read.heapBytes, read::place))
+                .orElse(false)) {
+            unplaced.remove(stream);
+        }
+        read.isPromised = unplaced.containsKey(stream);
+        return read.isPromised || reads.containsKey(stream);
     }
 
     public void asked(long stream, int chunk) {
+        Unplaced waiting = unplaced.get(stream);
+        if (waiting != null) {
+            waiting.asked++;
+        }
         Read read = reads.get(stream);
         if (read == null) {
             return;
         }
-        if (chunk == read.asked++
-                && chunk < read.call.chunks()
-                && tables.diskOf(read.call).isPresent()) {
-            read.reach(chunk, chunk == 0 && read.isLong() ? WAITS_FOR_WRITES_MAX : 0);
+        if (chunk == read.asked++ && chunk < read.call.chunks() && tables.isActive()) {
+            // The first step has shown whether it needs the disk.
+            read.reach(chunk, chunk == 1 && read.isLong() ? WAITS_FOR_WRITES_MAX : 0);
         } else {
             read.letGo();
         }
     }
 
     public void ended(long stream) {
+        unplaced.remove(stream);
         Read read = reads.remove(stream);
         if (read != null) {
             read.disk.scans().ended(read);
@@ -81,9 +87,33 @@ public final class DataNode {
     }
 
     public void closed() {
+        unplaced.clear();
         for (long stream : reads.keySet().toLongArray()) {
             ended(stream);
         }
+    }
+
+    /** Returns false if nothing will be told. */
+    private boolean resolve(BlockCall call, long heapBytes, Consumer<Optional<BlockCall>> then) {
+        if (!tables.isActive() || !heap.take(heapBytes)) {
+            return false;
+        }
+        tables.volumesOf(uid).resolve(call, found -> {
+            heap.give(heapBytes);
+            then.accept(found);
+        });
+        return true;
+    }
+
+    private void flush(BlockCall call) {
+        tables.diskOf(call).ifPresent(disk -> {
+            tables.droppedBytes.increment((double) call.fileBytes);
+            disk.pages().flush(filesOf(call));
+        });
+    }
+
+    private static long heapBytes(byte[] call) {
+        return READ_BYTES + 2L * call.length;
     }
 
     private BlockFiles filesOf(BlockCall call) {
@@ -98,6 +128,36 @@ public final class DataNode {
         }
     }
 
+    /** A read whose disk is being looked for. */
+    private final class Unplaced {
+        final long stream;
+        final long heapBytes;
+        int asked;
+        boolean isPromised;
+
+        Unplaced(long stream, long heapBytes) {
+            this.stream = stream;
+            this.heapBytes = heapBytes;
+        }
+
+        void place(Optional<BlockCall> found) {
+            if (!unplaced.remove(stream, this)) {
+                return;
+            } else if (found.isEmpty()) {
+                tables.countFailure();
+            }
+            Optional<Tables.Disk> disk = found.flatMap(tables::diskOf);
+            if (disk.isPresent() && asked <= 1 && heap.take(heapBytes)) {
+                reads.put(stream, new Read(stream, found.get(), disk.get(), heapBytes));
+                if (asked == 1) {
+                    asked(stream, 0);
+                }
+            } else if (isPromised) {
+                orders.release(stream, Orders.ALL);
+            }
+        }
+    }
+
     private final class Read extends Scan {
         final long stream;
         final BlockCall call;
@@ -107,6 +167,8 @@ public final class DataNode {
 
         /** Its stream and its loads. Those may outlast the stream on a disk that hangs. */
         int users = 1;
+
+        long movedBytes = -1;
 
         Read(long stream, BlockCall call, Tables.Disk disk, long heapBytes) {
             super(call.file, call.fileBytes, call.start, call.end);
@@ -139,11 +201,18 @@ public final class DataNode {
         void reach(int chunk, int waitsLeft) {
             if (reads.get(stream) != this || asked != chunk + 1) {
                 return;
-            } else if (waitsLeft > 0 && tables.areWritesBehind.getAsBoolean()) {
+            } else if (waitsLeft > 0 && !isCached() && tables.areWritesBehind.getAsBoolean() && hasDiskMoved()) {
                 tables.timers.after(WAIT_FOR_WRITES_NANOS, () -> reach(chunk, waitsLeft - 1));
             } else {
                 disk.scans().reached(this, call.startOf(chunk), tables.timers.nanoTime());
             }
+        }
+
+        /** The unwritten pages may be another disk's, which may hang. */
+        boolean hasDiskMoved() {
+            long beforeBytes = movedBytes;
+            movedBytes = disk.pages().movedBytes();
+            return movedBytes != beforeBytes;
         }
 
         void loaded(Run run, long diskBytes) {

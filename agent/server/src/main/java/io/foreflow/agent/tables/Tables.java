@@ -13,10 +13,13 @@ import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
@@ -30,6 +33,9 @@ public final class Tables {
     /** A hook may name any device. */
     private static final int LEFT_ALONE_MAX = 1024;
 
+    /** Linux may have failed to describe a device, or have given its number to another since. */
+    private static final long LEFT_ALONE_NANOS = 2_000_000_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Tables.class);
 
     record Disk(BlockDisk pages, DiskScans scans) {}
@@ -42,10 +48,13 @@ public final class Tables {
     private final BooleanSupplier isActive;
     private final LongFunction<Optional<BlockDisk>> findDisk;
     private final Map<Long, Disk> disks = new HashMap<>();
+    private final Executor lookingThreads;
+    private final Map<Integer, Volumes> volumesByUser = new HashMap<>();
     private final SavedTime saved;
     private final LongLinkedOpenHashSet leftAlone = new LongLinkedOpenHashSet();
     private final Counter readBytes;
     private final Counter failedLoads;
+    private long leftAloneSinceNanos;
 
     /** @param findDisk gives the disk with an {@code st_dev}, unless that is to be left alone */
     Tables(
@@ -54,6 +63,7 @@ public final class Tables {
             BooleanSupplier areWritesBehind,
             BooleanSupplier isActive,
             LongFunction<Optional<BlockDisk>> findDisk,
+            Executor lookingThreads,
             SavedTime saved,
             MeterRegistry metrics) {
         this.saved = saved;
@@ -62,6 +72,8 @@ public final class Tables {
         this.areWritesBehind = areWritesBehind;
         this.isActive = isActive;
         this.findDisk = findDisk;
+        this.lookingThreads = lookingThreads;
+        leftAloneSinceNanos = timers.nanoTime();
         readBytes = Counter.builder("foreflow_agent_table_read_bytes")
                 .description("Bytes of HDFS's blocks that the agent has read from disk for a DataNode.")
                 .register(metrics);
@@ -84,6 +96,7 @@ public final class Tables {
                 cache::areWritesBehind,
                 () -> readsAhead && session.isActive() && session.trial().isAll(),
                 cache::tablesOn,
+                Executors.newCachedThreadPool(new DefaultThreadFactory("find-volume", true)),
                 session.meter().saved(),
                 metrics);
     }
@@ -93,8 +106,21 @@ public final class Tables {
         return new DataNode(this, orders, uid, heap);
     }
 
+    boolean isActive() {
+        return isActive.getAsBoolean();
+    }
+
+    /** One user's names, and disks that hang, take nothing from another's. */
+    Volumes volumesOf(int uid) {
+        return volumesByUser.computeIfAbsent(uid, unused -> new Volumes(timers, lookingThreads));
+    }
+
     Optional<Disk> diskOf(BlockCall call) {
-        if (!isActive.getAsBoolean() || leftAlone.contains(call.device)) {
+        if (timers.nanoTime() - leftAloneSinceNanos >= LEFT_ALONE_NANOS) {
+            leftAloneSinceNanos = timers.nanoTime();
+            leftAlone.clear();
+        }
+        if (!isActive() || leftAlone.contains(call.device)) {
             return Optional.empty();
         }
         Disk disk = disks.computeIfAbsent(call.device, device -> findDisk.apply(device)
@@ -111,11 +137,15 @@ public final class Tables {
             readBytes.increment((double) diskBytes);
             saved.readInOneRun(diskBytes, run.sizeBytes());
         } else {
-            failedLoads.increment();
-            if (failedLoads.count() == SUSPICIOUS_FAILURES && readBytes.count() == 0) {
-                LOG.warn(
-                        "Tables are not scheduled, since the agent cannot open the DataNode's blocks. See docs/tables.md.");
-            }
+            countFailure();
+        }
+    }
+
+    void countFailure() {
+        failedLoads.increment();
+        if (failedLoads.count() == SUSPICIOUS_FAILURES && readBytes.count() == 0) {
+            LOG.warn(
+                    "Tables are not scheduled, since the agent cannot open the DataNode's blocks. See docs/tables.md.");
         }
     }
 }

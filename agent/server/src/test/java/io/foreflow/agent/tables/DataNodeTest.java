@@ -13,6 +13,8 @@ import io.foreflow.hook.protocol.Orders;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,18 +22,22 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DataNodeTest implements BlockDisk {
     private static final long MB = 1 << 20;
     private static final long DEVICE = 7;
 
-    private record Loading(Runnable begun, CompletableFuture<Long> ended) {}
+    private record Loading(BlockFiles files, Runnable begun, CompletableFuture<Long> ended) {}
 
     private final Queue<Loading> loads = new ArrayDeque<>();
     private final List<BlockFiles> flushed = new ArrayList<>();
     private final List<Object> released = new ArrayList<>();
     private final FakeTimers timers = new FakeTimers();
     private final Allowance heap = new Allowance(2000);
+    private final Queue<Runnable> looks = new ArrayDeque<>();
+    private long device = DEVICE;
+    private boolean isDiskMoving;
     private boolean isActive = true;
     private long shuffleBytes;
     private int lookUps;
@@ -47,6 +53,7 @@ class DataNodeTest implements BlockDisk {
                     () -> areWritesBehind,
                     () -> isActive,
                     this::find,
+                    looks::add,
                     new SavedTime(),
                     new SimpleMeterRegistry())
             .dataNode(orders, 5, heap);
@@ -129,10 +136,9 @@ class DataNodeTest implements BlockDisk {
     }
 
     @Test
-    void aLongReadWaitsUpToTwoSecondsForWritesThatAreBehindAndAShortOneDoesNot() throws IOException {
-        areWritesBehind = true;
-        node.opened(1, call(DEVICE, 0, 30 * MB));
-        node.asked(1, 0);
+    void aLongReadThatNeedsItsDiskWaitsUpToTwoSecondsWhileThatWritesWhatIsBehind() throws IOException {
+        isDiskMoving = true;
+        readFirstStepWhileWritesAreBehind(2 * MB);
         node.opened(2, call(DEVICE, 0, MB));
         node.asked(2, 0);
         timers.passMillis(1950);
@@ -142,16 +148,94 @@ class DataNodeTest implements BlockDisk {
     }
 
     @Test
-    void aDeviceThatIsLeftAloneIsLookedUpOnce() throws IOException {
+    void aCachedReadWaitsForNoWrites() throws IOException {
+        isDiskMoving = true;
+
+        readFirstStepWhileWritesAreBehind(0);
+
+        assertThat(loads).isNotEmpty();
+    }
+
+    @Test
+    void aReadOfAnIdleDiskWaitsForNoOtherDisksWrites() throws IOException {
+        readFirstStepWhileWritesAreBehind(2 * MB);
+
+        timers.passMillis(100);
+
+        assertThat(loads).isNotEmpty();
+    }
+
+    @Test
+    void aDataDirectorysLinksAndDeviceAreFoundApartFromTheLoopAndAgainAfterItWasAway(@TempDir Path home)
+            throws IOException {
+        device = (Long) Files.getAttribute(home, "unix:dev");
+        Path real = home.toRealPath().resolve("disk");
+        byte[] call = unresolved(Files.createSymbolicLink(home.resolve("data"), real));
+        assertThat(node.opened(1, call)).isTrue();
+        endLook();
+        assertThat(released).containsExactly(Orders.ALL);
+
+        Files.createDirectories(real.resolve("current"));
+        timers.passMillis(2000);
+        node.opened(2, call);
+        endLook();
+        node.opened(3, call);
+        node.asked(3, 0);
+
+        assertThat(loads.element().files.data()).isEqualTo(real + "/current/BP-1/blk_1");
+    }
+
+    @Test
+    void theFirstReadOfADirectoryWaitsForTheLookButNotForADiskThatHangs(@TempDir Path home) throws IOException {
+        device = (Long) Files.getAttribute(home, "unix:dev");
+        Files.createDirectories(home.resolve("current"));
+        node.opened(1, unresolved(Path.of("/hung")));
+        looks.remove();
+        timers.passMillis(200);
+        assertThat(released).containsExactly(Orders.ALL);
+        assertThat(node.opened(2, unresolved(Path.of("/hung")))).isFalse();
+        assertThat(heap.takenBytes()).isZero();
+
+        node.opened(3, unresolved(home));
+        node.asked(3, 0);
+        endLook();
+
+        assertThat(loads).hasSize(1);
+    }
+
+    @Test
+    void aDeviceThatIsLeftAloneIsLookedUpOnlyEveryTwoSeconds() throws IOException {
         for (int stream = 0; stream < 10; stream++) {
             node.opened(stream, call(DEVICE + 1, 0, MB));
         }
         assertThat(lookUps).isOne();
+
+        device = DEVICE + 1;
+        timers.passMillis(2000);
+        assertThat(node.opened(10, call(device, 0, MB))).isTrue();
     }
 
-    private Optional<BlockDisk> find(long device) {
+    private void readFirstStepWhileWritesAreBehind(long diskBytes) throws IOException {
+        areWritesBehind = true;
+        node.opened(1, call(DEVICE, 0, 30 * MB));
+        node.asked(1, 0);
+        endLoad(diskBytes);
+        node.asked(1, 1);
+    }
+
+    private void endLook() {
+        looks.remove().run();
+        timers.passMillis(1);
+    }
+
+    private static byte[] unresolved(Path directory) throws IOException {
+        String file = directory + "/current/BP-1/blk_1";
+        return new BlockCall(file, file + ".meta", BlockCall.UNRESOLVED, 64 * MB, 0, MB, "client").encode();
+    }
+
+    private Optional<BlockDisk> find(long number) {
         lookUps++;
-        return device == DEVICE ? Optional.of(this) : Optional.empty();
+        return number == device ? Optional.of(this) : Optional.empty();
     }
 
     private static byte[] call(long device, long start, long end) throws IOException {
@@ -165,7 +249,7 @@ class DataNodeTest implements BlockDisk {
 
     @Override
     public CompletableFuture<Long> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
-        Loading load = new Loading(begun, new CompletableFuture<>());
+        Loading load = new Loading(files, begun, new CompletableFuture<>());
         loads.add(load);
         return load.ended;
     }
@@ -176,6 +260,11 @@ class DataNodeTest implements BlockDisk {
     @Override
     public void flush(BlockFiles files) {
         flushed.add(files);
+    }
+
+    @Override
+    public long movedBytes() {
+        return isDiskMoving ? timers.nanoTime() : 0;
     }
 
     @Override

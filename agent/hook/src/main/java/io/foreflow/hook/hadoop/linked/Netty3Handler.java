@@ -14,6 +14,7 @@ import org.jboss.netty.channel.FileRegion;
 import org.jboss.netty.channel.MessageEvent;
 import org.jboss.netty.channel.SimpleChannelHandler;
 import org.jboss.netty.channel.WriteCompletionEvent;
+import org.jboss.netty.handler.codec.http.HttpHeaders;
 import org.jboss.netty.handler.codec.http.HttpRequest;
 import org.jboss.netty.handler.codec.http.HttpResponse;
 import org.jboss.netty.handler.codec.http.HttpResponseStatus;
@@ -35,7 +36,8 @@ final class Netty3Handler extends SimpleChannelHandler {
     public void messageReceived(ChannelHandlerContext context, MessageEvent event) {
         if (event.getMessage() instanceof HttpRequest) {
             sentBytes = 0;
-            replies.requested(((HttpRequest) event.getMessage()).getUri());
+            HttpRequest request = (HttpRequest) event.getMessage();
+            replies.requested(request.getUri(), HttpHeaders.getHeader(request, "User-Agent"));
         }
         context.sendUpstream(event);
     }
@@ -91,11 +93,13 @@ final class Netty3Handler extends SimpleChannelHandler {
         }
 
         @Override
-        public void trickle() {
+        public boolean trickle() {
             ChannelBuffer bytes = (ChannelBuffer) write.getMessage();
             if (bytes.readableBytes() > 1) {
                 Channels.write(context, Channels.future(write.getChannel()), bytes.readBytes(1));
+                return true;
             }
+            return false;
         }
 
         @Override

@@ -2,7 +2,9 @@ package io.foreflow.hook.hadoop.linked;
 
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Link;
+import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
+import java.util.Collection;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.BiConsumer;
 import org.jboss.netty.channel.ChannelHandlerContext;
@@ -22,7 +24,11 @@ public final class Netty3Installer implements BiConsumer<Object, Object> {
     @Override
     public void accept(Object shuffle, Object shufflesContext) {
         ChannelHandlerContext context = (ChannelHandlerContext) shufflesContext;
-        Replies replies = new Replies(book, new Netty3Connection(context.getChannel(), timer));
+        Replies replies = new Replies(
+                book,
+                new Netty3Connection(context.getChannel(), timer),
+                ((Collection<?>) PrivateFields.read(shuffle, "this$0", "accepted"))::size,
+                (Integer) PrivateFields.read(shuffle, "this$0", "maxShuffleConnections"));
         context.getPipeline().addBefore(context.getName(), "foreflow", new Netty3Handler(replies));
     }
 }

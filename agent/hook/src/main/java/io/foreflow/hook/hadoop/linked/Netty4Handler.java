@@ -27,7 +27,8 @@ final class Netty4Handler extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpRequest) {
-            replies.requested(((HttpRequest) message).uri());
+            HttpRequest request = (HttpRequest) message;
+            replies.requested(request.uri(), request.headers().get("User-Agent"));
         }
         context.fireChannelRead(message);
     }
@@ -68,10 +69,12 @@ final class Netty4Handler extends ChannelDuplexHandler {
         }
 
         @Override
-        public void trickle() {
+        public boolean trickle() {
             if (bytes.readableBytes() > 1) {
                 context.writeAndFlush(bytes.readRetainedSlice(1));
+                return true;
             }
+            return false;
         }
 
         @Override

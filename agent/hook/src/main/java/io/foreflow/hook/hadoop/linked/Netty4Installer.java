@@ -1,6 +1,7 @@
 package io.foreflow.hook.hadoop.linked;
 
 import io.foreflow.hook.gate.Book;
+import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.netty.linked.NettyConnection;
 import io.foreflow.hook.netty.linked.Unmarking;
@@ -22,7 +23,11 @@ public final class Netty4Installer implements BiConsumer<Object, Object> {
         Channel channel = (Channel) socket;
         // The compiler's bridge method has the same name, and calls the real one.
         if (channel.pipeline().get(NAME) == null) {
-            Replies replies = new Replies(book, new NettyConnection(channel));
+            Replies replies = new Replies(
+                    book,
+                    new NettyConnection(channel),
+                    ((Number) PrivateFields.read(initializer, "handlerContext", "activeConnections"))::intValue,
+                    (Integer) PrivateFields.read(initializer, "handlerContext", "maxShuffleConnections"));
             channel.pipeline().addBefore("shuffle", NAME, new Netty4Handler(replies));
             Unmarking.install(channel, replies.gate());
         }

@@ -39,19 +39,28 @@ public final class DiskScans {
 
     /** The reader has come to a step. The first is at its start. */
     public void reached(Scan scan, long position, long nowNanos) {
-        order.tableWanted(nowNanos);
         scan.position = position;
         scan.begunTo = Math.max(scan.begunTo, position);
         freeBehind(scan);
         if (position == scan.start) {
             scan.isReadAgain = memory.wasDroppedInVain(scan);
-            long end = Math.min(scan.end, sureTo(scan));
-            if (end - position <= SHORT_BYTES_MAX) {
-                long footer = scan.fileBytes <= WHOLE_BYTES_MAX ? 0 : scan.fileBytes - FOOTER_BYTES;
-                begin(new Run(scan, Math.min(position, footer), end, true));
-            }
+            long end = scan.isLong() ? position + stepBytes : Math.min(scan.end, sureTo(scan));
+            long footer = scan.fileBytes <= WHOLE_BYTES_MAX ? 0 : scan.fileBytes - FOOTER_BYTES;
+            begin(new Run(scan, Math.min(position, footer), end, true));
         }
-        if (scan.waiting == null && wantsRun(scan)) {
+        goOn(scan, nowNanos);
+    }
+
+    /** Linux tells only a file's owner what is cached. So a scan goes in short runs that take no turn, until one needs the disk. */
+    private void goOn(Scan scan, long nowNanos) {
+        if (scan.isTrying || scan.position >= scan.end || !wantsRun(scan)) {
+            return;
+        } else if (scan.isCached) {
+            leaveOrder(scan);
+            long end = Math.min(Math.min(scan.end, sureTo(scan)), scan.begunTo + inSteps(SHORT_BYTES_MAX));
+            begin(new Run(scan, scan.begunTo, end, true));
+        } else if (scan.waiting == null && scan.position > scan.start) {
+            order.tableWanted(nowNanos);
             long jobBytes = READS_PER_JOB * (Math.min(scan.end, sureTo(scan)) - scan.start);
             long crowdNanos = Math.max(0, turns++ - PROMPT_TURNS) * RUN_NANOS_MAX;
             scan.waiting = new Turn(scan);
@@ -61,17 +70,22 @@ public final class DiskScans {
 
     /** The reader has finished, or has hung up. */
     public void ended(Scan scan) {
-        if (scan.waiting != null) {
-            order.remove(scan.waiting);
-            endTurn(scan);
-        }
+        leaveOrder(scan);
         scan.position = Long.MAX_VALUE;
         freeBehind(scan);
     }
 
     public void loadEnded(Run run, Load.Outcome outcome, long nowNanos) {
         run.outcome = outcome;
+        run.scan.isCached = outcome == Load.Outcome.WAS_CACHED;
+        run.scan.isTrying &= !run.overtakes;
+        if (outcome == Load.Outcome.FROM_DISK) {
+            order.tableWanted(nowNanos);
+        }
         freeBehind(run.scan);
+        if (run.overtakes || run.scan.isCached) {
+            goOn(run.scan, nowNanos);
+        }
         if (!run.overtakes) {
             order.sliceEnded(run.sizeBytes(), outcome, nowNanos);
         }
@@ -86,6 +100,13 @@ public final class DiskScans {
     private boolean wantsRun(Scan scan) {
         return scan.begunTo < Math.min(scan.end, sureTo(scan))
                 && 2 * (scan.begunTo - scan.position) <= Math.min(runBytes(), sureTo(scan) - scan.position);
+    }
+
+    private void leaveOrder(Scan scan) {
+        if (scan.waiting != null) {
+            order.remove(scan.waiting);
+            endTurn(scan);
+        }
     }
 
     private void endTurn(Scan scan) {
@@ -104,6 +125,7 @@ public final class DiskScans {
     private void begin(Run run) {
         Scan scan = run.scan;
         scan.begunTo = run.end;
+        scan.isTrying |= run.overtakes;
         scan.runs.add(run);
         memory.aheadBytes += run.sizeBytes();
         scan.load(run);
@@ -115,7 +137,7 @@ public final class DiskScans {
             scan.runs.remove();
             memory.aheadBytes -= run.sizeBytes();
             if (run.outcome == Load.Outcome.FROM_DISK
-                    && !run.overtakes
+                    && (!run.overtakes || scan.isLong())
                     && !scan.isReadAgain
                     && memory.mustMakeRoom(scan.end - scan.start)) {
                 memory.dropped(run);

@@ -27,6 +27,12 @@ public abstract class Scan {
     /** Whether its pages stay, however crowded the cache is. */
     boolean isReadAgain;
 
+    /** Whether its latest run needed no disk. */
+    boolean isCached;
+
+    /** Whether a run that took no turn has yet to show that. */
+    boolean isTrying;
+
     protected Scan(String file, long fileBytes, long start, long end) {
         this.file = file;
         this.fileBytes = fileBytes;
@@ -40,6 +46,10 @@ public abstract class Scan {
     protected abstract void load(Run run);
 
     protected abstract void drop(Run run);
+
+    public boolean isCached() {
+        return isCached;
+    }
 
     /** Whether it is sure to be read in runs. */
     public boolean isLong() {

@@ -59,6 +59,17 @@ class DiskScansTest {
             return true;
         }
 
+        /** Its first step needs the disk, so it asks for a turn. */
+        Reader miss() {
+            disk.loadEnded(loading.remove(loading.size() - 1), Outcome.FROM_DISK, nowNanos);
+            stepIfReleased();
+            return this;
+        }
+
+        boolean hadNoTurn() {
+            return loaded.size() == 1;
+        }
+
         Reader finish(Outcome outcome) {
             do {
                 endLoads(outcome);
@@ -78,9 +89,9 @@ class DiskScansTest {
 
     @Test
     void rangesAreReadOneAfterAnotherAndNoFurther() {
-        Reader first = new Reader("a", 4, 4 + 50 * MB);
-        Reader second = new Reader("b", 0, 50 * MB);
-        while (second.loaded.isEmpty()) {
+        Reader first = new Reader("a", 4, 4 + 50 * MB).miss();
+        Reader second = new Reader("b", 0, 50 * MB).miss();
+        while (second.hadNoTurn()) {
             endLoad(0, Outcome.FROM_DISK);
         }
         assertThat(first.begunTo).isEqualTo(first.end);
@@ -101,18 +112,18 @@ class DiskScansTest {
 
     @Test
     void theNextRunIsBegunBeforeTheReaderNeedsIt() {
-        Reader reader = new Reader("a", 0, 100 * MB);
+        Reader reader = new Reader("a", 0, 100 * MB).miss();
         endLoads(Outcome.FROM_DISK);
         while (loading.isEmpty()) {
             reader.stepIfReleased();
         }
-        assertThat(reader.position).isEqualTo(32 * MB);
+        assertThat(reader.position).isEqualTo(STEP + 32 * MB);
     }
 
     @Test
     void longReadsTakeTurnsAndShortOnesGoPastThem() {
         for (int i = 0; i < 5; i++) {
-            var unused = new Reader("a" + i, 0, 60 * MB);
+            new Reader("a" + i, 0, 60 * MB).miss();
         }
         assertThat(loading).hasSize(2).allMatch(run -> !run.overtakes && run.scan.file.equals("a0"));
         Run footer = new Reader("b", FILE - 8, FILE).loaded.get(0);
@@ -120,16 +131,33 @@ class DiskScansTest {
         assertThat(footer.sizeBytes()).isEqualTo(64 << 10);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {60 * MB, FILE})
+    void aCachedScanWaitsForNoTurn(long end) {
+        new Reader("a", 0, 60 * MB).miss();
+        int slices = loading.size();
+
+        Reader cached = new Reader("b", 0, end);
+        for (long step = 0; step < end / STEP; step++) {
+            while (loading.size() > slices) {
+                endLoad(slices, Outcome.WAS_CACHED);
+            }
+            cached.stepIfReleased();
+        }
+
+        assertThat(cached.begunTo).isEqualTo(end);
+    }
+
     @Test
     void smallerReadsGoFirstButNotForEver() {
         spareBytes = 100_000 * MB;
-        var unused = new Reader("a", 0, 60 * MB);
-        Reader large = new Reader("b", 0, 60 * MB);
+        new Reader("a", 0, 60 * MB).miss();
+        Reader large = new Reader("b", 0, 60 * MB).miss();
         long startNanos = nowNanos;
         List<Reader> small = new ArrayList<>();
-        while (large.loaded.isEmpty()) {
-            while (small.stream().filter(reader -> reader.loaded.isEmpty()).count() < 3) {
-                small.add(new Reader("c" + small.size(), 0, 6 * MB));
+        while (large.hadNoTurn()) {
+            while (small.stream().filter(Reader::hadNoTurn).count() < 3) {
+                small.add(new Reader("c" + small.size(), 0, 6 * MB).miss());
             }
             endLoad(0, Outcome.FROM_DISK);
         }
@@ -143,7 +171,7 @@ class DiskScansTest {
         nanosPerByte = diskNanosPerByte;
         read("a", 0, 40 * MB);
         for (int i = 0; i < 100; i++) {
-            var unused = new Reader("b" + i, 0, 100 * MB);
+            new Reader("b" + i, 0, 100 * MB).miss();
         }
         List<Long> begunNanos = new ArrayList<>();
         long dueNanos = nowNanos + 2_000_000_000L;

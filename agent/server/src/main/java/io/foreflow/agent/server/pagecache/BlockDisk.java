@@ -21,6 +21,9 @@ public interface BlockDisk {
     /** Writes a finished block out in one run, and drops it. */
     void flush(BlockFiles files);
 
+    /** How much the device has ever read and written, for any program. */
+    long movedBytes();
+
     /** The device's, which its shuffles share. */
     DiskOrder order();
 }

@@ -76,6 +76,11 @@ public final class BlockPages implements BlockDisk {
     }
 
     @Override
+    public long movedBytes() {
+        return drive.device.movedBytes();
+    }
+
+    @Override
     public DiskOrder order() {
         return drive.order;
     }
@@ -105,8 +110,13 @@ public final class BlockPages implements BlockDisk {
      */
     private static long startReadingWhole(RegularFile data, long start, long end, long pieceBytes) {
         if (end - start <= SEEK_BYTES && end < data.sizeBytes()) {
-            Kernel.dontNeed(data, start, end);
-            return Kernel.startReading(data, start, end, pieceBytes);
+            // No two such pages are neighbours, so two that are there belong to a range that is cached.
+            long tail = Math.min(end, (start & -Kernel.PAGE_BYTES) + 2L * Kernel.PAGE_BYTES);
+            long headBytes = Kernel.startReading(data, start, tail, pieceBytes);
+            if (headBytes > 0 && tail < end) {
+                Kernel.dontNeed(data, tail, end);
+            }
+            return headBytes + Kernel.startReading(data, tail, end, pieceBytes);
         }
         long rest = (start & -Kernel.PAGE_BYTES) + pieceBytes;
         long missingBytes = Kernel.startReading(data, start, Math.min(rest, end), pieceBytes);

@@ -67,8 +67,20 @@ class BlockPagesTest {
 
         long deviceBytes = pages.load(files, 0, sizeBytes, false, () -> {}).join();
 
-        long leftInFirstPiece = sizeBytes <= MIB ? 0 : Device.under(data).pieceBytes() / 8;
+        long leftInFirstPiece =
+                sizeBytes <= MIB ? Kernel.PAGE_BYTES : Device.under(data).pieceBytes() / 8;
         assertThat(deviceBytes).isGreaterThanOrEqualTo(sizeBytes - leftInFirstPiece);
+    }
+
+    @Test
+    void aShortRangeThatIsCachedIsNotReadAgain() throws IOException {
+        DiskFiles.evict(data);
+
+        // A machine that is short of memory may take the pages at any time.
+        await().atMost(PATIENCE).until(() -> {
+            DiskFiles.read(data, 0, MIB);
+            return pages.load(files, 1000, MIB / 2, true, () -> {}).join() == 0;
+        });
     }
 
     @Test

@@ -1,0 +1,90 @@
+package io.foreflow.hook.hdfs;
+
+import io.foreflow.hook.gate.Book;
+import io.foreflow.hook.protocol.BlockCall;
+import java.io.File;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what a DataNode has in memory. It changes nothing, and touches no file. The hook is not linked against Hadoop, whose
+ * classes may be in any loader.
+ */
+final class DataNodes {
+    private static final ClassValue<DataNodes> BY_CLASS = new ClassValue<DataNodes>() {
+        @Override
+        protected DataNodes computeValue(Class<?> dataNode) {
+            try {
+                return new DataNodes(dataNode.getClassLoader());
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    };
+
+    private final Method dataset;
+    private final Method threads;
+    private final Field server;
+    private final Field threadsMax;
+    private final Method pool;
+    private final Method id;
+    private final Method claimedBytes;
+    private final Method replica;
+    private final Class<?> onDisk;
+    private final Method sizeBytes;
+    private final Method file;
+    private final Method checksumFile;
+
+    private DataNodes(ClassLoader hadoop) throws ReflectiveOperationException {
+        Class<?> node = hadoop.loadClass("org.apache.hadoop.hdfs.server.datanode.DataNode");
+        dataset = node.getMethod("getFSDataset");
+        threads = node.getMethod("getXceiverCount");
+        server = node.getDeclaredField("xserver");
+        server.setAccessible(true);
+        threadsMax = server.getType().getDeclaredField("maxXceiverCount");
+        threadsMax.setAccessible(true);
+        Class<?> block = hadoop.loadClass("org.apache.hadoop.hdfs.protocol.ExtendedBlock");
+        pool = block.getMethod("getBlockPoolId");
+        id = block.getMethod("getBlockId");
+        claimedBytes = block.getMethod("getNumBytes");
+        replica = dataset.getReturnType().getMethod("getReplica", String.class, long.class);
+        onDisk = hadoop.loadClass("org.apache.hadoop.hdfs.server.datanode.LocalReplica");
+        sizeBytes = onDisk.getMethod("getVisibleLength");
+        file = onDisk.getMethod("getBlockFile");
+        checksumFile = onDisk.getMethod("getMetaFile");
+    }
+
+    static DataNodes like(Object dataNode) {
+        return BY_CLASS.get(dataNode.getClass());
+    }
+
+    void countClients(Object dataNode, Book book) throws ReflectiveOperationException {
+        book.countClients(
+                BlockCall.FRAMEWORK, (Integer) threads.invoke(dataNode), threadsMax.getInt(server.get(dataNode)));
+    }
+
+    /** How long the client takes the block to be. */
+    long claimedBytes(Object block) throws ReflectiveOperationException {
+        return (Long) claimedBytes.invoke(block);
+    }
+
+    /** Null if no file of this DataNode's has any of these bytes. */
+    @Nullable
+    BlockCall call(Object dataNode, Object block, long start, long lengthBytes, String client)
+            throws ReflectiveOperationException {
+        Object found = replica.invoke(dataset.invoke(dataNode), pool.invoke(block), id.invoke(block));
+        long fileBytes = onDisk.isInstance(found) ? (Long) sizeBytes.invoke(found) : 0;
+        if (start < 0 || start >= fileBytes || lengthBytes <= 0) {
+            return null;
+        }
+        return new BlockCall(
+                ((File) file.invoke(found)).getAbsolutePath(),
+                ((File) checksumFile.invoke(found)).getAbsolutePath(),
+                BlockCall.UNRESOLVED,
+                fileBytes,
+                start,
+                start + Math.min(lengthBytes, fileBytes - start),
+                client);
+    }
+}
