@@ -4,10 +4,10 @@
 
 **How it showed.** With a file of 41 MB among its sources, the controller of one host took 1.5 to 2.2 GB. One backup of 153,000 runs ended the leader with `OutOfMemoryError`. An endless answer from any source filled the heap.
 
-**Cause.** Each text was held whole, several times over, and the file was parsed again at every poll.
+**Cause.** Each text was held whole, several times over, and the file was parsed again at every poll. The heap was then grown for good to three times what a collection had left, garbage included.
 
-**Fix.** `/api/runs.txt` is sent 32 runs at a time, as the client takes them. Every source is parsed as it comes, and what is kept of it is bounded. A saved file is parsed once by each leader, and again if its date or size changes. Only its orders to forget stay in memory.
+**Fix.** `/api/runs.txt` is sent 32 runs at a time, as the client takes them. Every source is parsed as it comes, and what is kept of it is bounded. A saved file is parsed once by each leader, and again if its date or size changes. Only its orders to forget stay in memory. That alone left the controller at 948 to 1,063 MB in three runs. So the heap also grows beyond what the hosts explain only for data that has stayed for 20 s.
 
 **Cost.** The backup is sent in HTTP chunks, so its length is not known ahead. A saved log at a URL that gives no date is still parsed at every poll.
 
-**Test.** `FollowingSourcesTest.aLargeLogIsSavedAndReadInPieces` and `aSavedLogIsParsedAgainOnlyWhenItChangesAndItsOrdersStillHold`, and `FailingSourcesTest.anEndlessAnswerIsRefusedBeforeItFillsTheHeap`.
+**Test.** `HeapNeedTest`, `FollowingSourcesTest.aLargeLogIsSavedAndReadInPieces` and `aSavedLogIsParsedAgainOnlyWhenItChangesAndItsOrdersStillHold`, and `FailingSourcesTest.anEndlessAnswerIsRefusedBeforeItFillsTheHeap`.

@@ -26,7 +26,9 @@ final class ForecastCommand implements Callable<Integer> {
     }
 
     static String tell(Forecast forecast) {
-        String warnings = Stream.concat(
+        String warnings =
+                forecast.atRisk().stream().map(ForecastCommand::tellRisk).collect(Collectors.joining());
+        warnings += Stream.concat(
                         forecast.caveats().stream(),
                         forecast.unmatchedRules().stream().map(pattern -> "'" + pattern + "' in a rule matches no job"))
                 .map(warning -> "WARNING: " + warning + ".\n")
@@ -57,13 +59,17 @@ final class ForecastCommand implements Callable<Integer> {
         forecast.criticalPath()
                 .forEach(job ->
                         text.append("  %s  %-7s  %s%n".formatted(moment(job.endMillis()), job.state(), job.job())));
-        forecast.atRisk()
-                .forEach(job -> text.append("AT RISK: %s is due at %s, and is expected at %s, or as late as %s.%n"
-                        .formatted(
-                                job.job(),
-                                moment(job.deadlineMillis()),
-                                moment(job.expectedEndMillis()),
-                                moment(job.latestEndMillis()))));
         return text + warnings;
+    }
+
+    private static String tellRisk(Forecast.AtRisk job) {
+        return "AT RISK: %s is due at %s, and %s.%n"
+                .formatted(
+                        job.job(),
+                        moment(job.deadlineMillis()),
+                        job.expectedEndMillis() == 0
+                                ? "nothing says when it will end"
+                                : "is expected at " + moment(job.expectedEndMillis()) + ", or as late as "
+                                        + moment(job.latestEndMillis()));
     }
 }

@@ -88,17 +88,17 @@ public final class JobWatch implements AutoCloseable {
                 status,
                 "end.seconds",
                 "When tonight's jobs are expected to end, since 1970",
-                now -> now.expectedEndMillis() / 1e3);
+                now -> secondsIfKnown(now, now.expectedEndMillis()));
         gauge(
                 status,
                 "end.earliest.seconds",
                 "The early end of that forecast's range",
-                now -> now.earliestEndMillis() / 1e3);
+                now -> secondsIfKnown(now, now.earliestEndMillis()));
         gauge(
                 status,
                 "end.latest.seconds",
                 "The late end of that forecast's range",
-                now -> now.latestEndMillis() / 1e3);
+                now -> secondsIfKnown(now, now.latestEndMillis()));
         gauge(status, "jobs.at.risk", "Jobs that may end after their deadlines", now -> now.atRisk()
                 .size());
     }
@@ -168,8 +168,10 @@ public final class JobWatch implements AutoCloseable {
     }
 
     private void updateForecast() {
-        Optional<Forecast> next =
-                leader.leads() ? Optional.of(recentForecast()).filter(now -> now.nightsLearnt() > 0) : Optional.empty();
+        Optional<Forecast> next = leader.leads()
+                ? Optional.of(recentForecast())
+                        .filter(now -> now.nightsLearnt() > 0 || !now.atRisk().isEmpty())
+                : Optional.empty();
         List<String> known = forecast.map(Forecast::unmatchedRules).orElse(List.of());
         next.stream()
                 .flatMap(now -> now.unmatchedRules().stream())
@@ -233,6 +235,10 @@ public final class JobWatch implements AutoCloseable {
         return Reply.text(
                 Reply.OK,
                 "forgot " + runs + " run(s)" + (runs == 0 ? "; an earlier order for '" + pattern + "' stands" : ""));
+    }
+
+    private static double secondsIfKnown(Forecast forecast, long millis) {
+        return forecast.nightsLearnt() == 0 ? Double.NaN : millis / 1e3;
     }
 
     private void gauge(StatusServer status, String name, String description, ToDoubleFunction<Forecast> value) {

@@ -12,15 +12,15 @@ import java.util.concurrent.atomic.AtomicInteger;
  * memory for the first time in a storm. Nobody need say how large the cluster will become. See journal/joining.md.
  */
 final class HeapGrowth {
-    private static final long BYTES_PER_HOST = 1200 << 10;
+
     private static final long GROWN_MAX_BYTES = 3L << 30;
-    private static final int TIMES_LIVE = 3;
+
     private static final int PIECE_BYTES = 64 << 10;
     private static final String AIM = "SoftMaxHeapSize";
 
     private final Runtime runtime = Runtime.getRuntime();
-    private final long firstBytes =
-            ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
+    private final HeapNeed need = new HeapNeed(
+            ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit());
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final AtomicInteger hosts = new AtomicInteger(-1);
 
@@ -33,8 +33,7 @@ final class HeapGrowth {
     }
 
     private void grow() {
-        long forLiveBytes = TIMES_LIVE * ControllerStatus.measureHeap();
-        long neededBytes = Math.max(firstBytes + hosts.get() * BYTES_PER_HOST, forLiveBytes);
+        long neededBytes = need.look(hosts.get(), ControllerStatus.measureHeap());
         long wantedBytes = Math.min(neededBytes, Math.min(GROWN_MAX_BYTES, runtime.maxMemory() * 3 / 4));
         // Collections aim well below that, since they overshoot, unless the need is so large that they would never
         // rest.
@@ -49,6 +48,9 @@ final class HeapGrowth {
             }
             // The next look would otherwise take the ballast for live data.
             ballast.clear();
+            System.gc();
+        } else if (need.mayExceed(Math.max(neededBytes, runtime.totalMemory())) && neededBytes == wantedBytes) {
+            // A controller at rest seldom collects, and the figure would seem to last.
             System.gc();
         }
     }

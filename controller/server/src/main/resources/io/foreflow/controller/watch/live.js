@@ -163,16 +163,18 @@ const clock = millis => new Date(millis).toLocaleString('en-GB', { weekday: 'sho
 function tonight(forecast) {
   const title = 'When will tonight end?';
   const leftOut = forecast.long_lived.length ? [`Left out, since they run like servers or streams: ${forecast.long_lived.join(', ')}`] : [];
-  const caveats = [...forecast.caveats, ...leftOut].map(text => ({ text }));
+  const caveats = [
+    ...forecast.at_risk.slice(0, JOBS_SHOWN).map(job => ({ serious: (job.expected_end_millis || Date.now()) > job.deadline_millis,
+      text: `${job.job} is due at ${clock(job.deadline_millis)}, and ${job.expected_end_millis ? `is expected at ${clock(job.expected_end_millis)}` : 'nothing says when it will end'}` })),
+    ...forecast.at_risk.length > JOBS_SHOWN ? [{ text: `${count(forecast.at_risk.length - JOBS_SHOWN)} more jobs are at risk. foreflow forecast lists them.` }] : [],
+    ...[...forecast.caveats, ...leftOut].map(text => ({ text })),
+  ];
   if (!forecast.nights_learnt) return section(title, 'There is no forecast until the controllers have watched one night, through the setting jobs.sources.', listProblems(caveats));
   if (!forecast.critical_path.length) return section(title, 'None of the usual jobs has run tonight, and they are long overdue.', listProblems(caveats));
   const ahead = forecast.critical_path.filter(job => job.state !== 'ended');
   return section(title, `Judging by ${count(forecast.nights_learnt)} earlier night(s).`,
     el('div', 'tiles', tile(clock(forecast.expected_end_millis), `between ${clock(forecast.earliest_end_millis)} and ${clock(forecast.latest_end_millis)}`)),
     listProblems([
-      ...forecast.at_risk.slice(0, JOBS_SHOWN).map(job => ({ serious: job.expected_end_millis > job.deadline_millis,
-        text: `${job.job} is due at ${clock(job.deadline_millis)}, and is expected at ${clock(job.expected_end_millis)}` })),
-      ...forecast.at_risk.length > JOBS_SHOWN ? [{ text: `${count(forecast.at_risk.length - JOBS_SHOWN)} more jobs are at risk. foreflow forecast lists them.` }] : [],
       ...forecast.resembles_earlier_nights ? [] : [{ text: 'Many of tonight’s jobs are new, or far from their usual order or size, so do not rely on this.' }],
       ...caveats,
       ...forecast.unmatched_rules.map(match => ({ text: `“${match}” in a rule matches no job.` })),

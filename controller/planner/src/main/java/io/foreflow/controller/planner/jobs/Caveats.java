@@ -18,24 +18,34 @@ final class Caveats {
     private Caveats() {}
 
     /**
-     * @param strangers the runs of the batch that have not ended, and have no part in tonight
      * @param likely tonight's runs, as {@link Routine#identify} has them
      * @param otherwise as {@link Routine#identifyOtherwise} does
      */
-    static List<String> of(List<JobRun> strangers, Map<Identity, JobRun> likely, Map<Identity, JobRun> otherwise) {
+    static List<String> of(
+            Tonight tonight, List<Stranger> strangers, Map<Identity, JobRun> likely, Map<Identity, JobRun> otherwise) {
         Map<Boolean, List<JobRun>> doubtful = likely.entrySet().stream()
                 .filter(entry -> !entry.getValue().equals(otherwise.get(entry.getKey())))
                 .collect(partitioningBy(
                         entry -> entry.getKey().occurrence() < 0, mapping(Map.Entry::getValue, toList())));
         List<String> caveats = new ArrayList<>();
-        add(caveats, "Running, but not among tonight's usual jobs, so the night may end later", strangers);
+        add(
+                caveats,
+                "Running, but not among tonight's usual jobs, so the night may end later",
+                strangers.stream().map(Stranger::run).toList());
+        name(
+                caveats,
+                "Left out, since they have failed or are overdue. If they do run, the night may end later",
+                tonight.parts.stream()
+                        .filter(tonight::isMissed)
+                        .map(Tonight.Part::name)
+                        .toList());
         add(
                 caveats,
                 "Early for the second night, and taken to have moved. The range allows for a run at the usual time too",
                 doubtful.getOrDefault(false, List.of()));
         add(
                 caveats,
-                "Early for the second night, and still expected at the usual time. The range allows for a move too",
+                "Early, and still expected at the usual time. The range allows for a move too",
                 doubtful.getOrDefault(true, List.of()));
         return caveats;
     }

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,6 +32,12 @@ final class Dependencies {
     private static final double LAG_MIN_SECONDS = 0.5;
 
     private static final double LAG_MAX_SECONDS = 300;
+    /** The longest wait that is looked for before one job, as for a sensor or a step outside the cluster. */
+    private static final double WAIT_MAX_SECONDS = 1800;
+
+    /** Such a wait must vary this many times less than the job's start, and than its own length. */
+    private static final double WAIT_STEADIER = 2;
+
     /** Of the typical lag. */
     private static final double LAG_SPREAD = 3;
     /** From so many nights on, the steadiness of a gap tells a predecessor from a job that merely ends beside it. */
@@ -92,6 +99,11 @@ final class Dependencies {
         Set<Long> unexplained = new HashSet<>(job.runs.keySet());
         // Whatever ends near a job's fixed start does so by chance, unless it does every night.
         int least = job.runs.size() > 1 && isTimed(job, lagSeconds) ? job.runs.size() : 1;
+        job.lagMaxSeconds = lagSeconds;
+        if (candidates.stream()
+                .noneMatch(before -> justBefore(before, job, unexplained).size() == job.runs.size())) {
+            linkAcrossWait(job, stated).ifPresent(before -> unexplained.removeAll(before.runs.keySet()));
+        }
         while (true) {
             NavigableMap<Integer, List<RecurringJob>> byNights = candidates.stream()
                     .collect(Collectors.groupingBy(
@@ -110,6 +122,29 @@ final class Dependencies {
             job.predecessors.addAll(alike);
             alike.forEach(before -> unexplained.removeAll(justBefore(before, job, unexplained)));
         }
+    }
+
+    /** Finds a job whose end its start has followed at a steady distance, which is longer than the scheduler's lag. */
+    private Optional<RecurringJob> linkAcrossWait(RecurringJob job, List<RecurringJob> stated) {
+        if (isTimed(job, POLL_MAX_SECONDS)) {
+            return Optional.empty();
+        }
+        ToDoubleFunction<RecurringJob> unsteadiness = before -> spread(gapsSeconds(before, job));
+        Optional<RecurringJob> found = candidates(job, WAIT_MAX_SECONDS).stream()
+                .filter(before -> gapsSeconds(before, job).count() >= Math.max(2, job.runs.size() - 1))
+                .filter(before -> WAIT_STEADIER * unsteadiness.applyAsDouble(before)
+                        < Math.min(spread(startsSeconds(job)), longestGapSeconds(before, job)))
+                .min(Comparator.comparing((RecurringJob before) -> !stated.contains(before))
+                        .thenComparingDouble(unsteadiness));
+        found.ifPresent(before -> {
+            job.predecessors.add(before);
+            job.lagMaxSeconds = Math.max(lagSeconds, (1 + 1 / WAIT_STEADIER) * longestGapSeconds(before, job));
+            if (job.runs.size() < STEADY_NIGHTS_MIN && !stated.contains(before)) {
+                job.doubts.add(new RecurringJob.Doubt(
+                        List.of(before), startsSeconds(job).min()));
+            }
+        });
+        return found;
     }
 
     /** Times prove a predecessor only if it has no double, and the job has followed it at different times of the night. */
@@ -134,7 +169,7 @@ final class Dependencies {
                     .flatMapToDouble(before -> gapSeconds(before, job, night).stream())
                     .min()
                     .orElse(Double.POSITIVE_INFINITY);
-            if (gap <= lagSeconds) {
+            if (gap <= job.lagMaxSeconds) {
                 lags.add(Math.max(0, gap));
             } else {
                 released.add(run);

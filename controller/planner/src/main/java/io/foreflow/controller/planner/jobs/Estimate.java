@@ -14,7 +14,8 @@ record Estimate(double earliest, double expected, double latest) {
         Arrays.sort(forMedian);
         Arrays.sort(forRange);
         double median = forMedian[forMedian.length / 2];
-        int beyond = forRange.length / 20;
+        // Draws know only the surprises that were thought of, so they are cut at a 25th and not a 20th.
+        int beyond = forRange.length / 25;
         return new Estimate(
                 Math.min(median, forRange[beyond]), median, Math.max(median, forRange[forRange.length - 1 - beyond]));
     }

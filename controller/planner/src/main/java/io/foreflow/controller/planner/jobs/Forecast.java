@@ -37,12 +37,14 @@ public record Forecast(
     /** A job on the critical path, whose state is waiting, late, running or ended. */
     public record Expected(String job, String state, long endMillis) {}
 
+    /** Both ends are 0 if nothing says when it will end, because it is not learnt or has been left out. */
     public record AtRisk(String job, long deadlineMillis, long expectedEndMillis, long latestEndMillis) {}
 
     /** The ranges hold every reading of the unproven dependencies, and the other night that the same runs may mean. */
     static Forecast of(
             Tonight tonight,
             Optional<Tonight> otherwise,
+            List<Stranger> strangers,
             Pressure pressure,
             List<String> unmatchedRules,
             List<String> longLived,
@@ -98,6 +100,17 @@ public record Forecast(
                         tonight.millisAt(estimate.latest())));
             }
         });
+        for (Part part : tonight.parts) {
+            if (tonight.isMissed(part) && part.job.tookSeconds > part.deadlineSeconds) {
+                atRisk.add(new AtRisk(part.name(), tonight.millisAt(part.deadlineSeconds), 0, 0));
+            }
+        }
+        for (Stranger stranger : strangers) {
+            end = new Estimate(end.earliest(), end.expected(), Math.max(end.latest(), stranger.latestSeconds()));
+            if (stranger.latestSeconds() > stranger.deadlineSeconds()) {
+                atRisk.add(new AtRisk(stranger.run().getName(), tonight.millisAt(stranger.deadlineSeconds()), 0, 0));
+            }
+        }
         return new Forecast(
                 tonight.routine.nightCount,
                 tonight.resemblesRoutine,

@@ -148,17 +148,17 @@ public final class Foresight {
                 Stream.concat(running.stream(), now.runs().stream()).toList(), nowMillis);
         List<String> caveats = new ArrayList<>(warnings);
         Map<Identity, JobRun> otherRuns = routine.jobs.isEmpty() ? Map.of() : routine.identifyOtherwise(now.runs());
+        List<Stranger> strangers = running.stream()
+                .filter(run -> tonight.partOf(run.getId()).isEmpty() && !routine.longLived.includesAt(run, nowMillis))
+                .map(run -> Stranger.of(run, tonight, rules.get()))
+                .toList();
         if (!routine.jobs.isEmpty()) {
-            List<JobRun> strangers = running.stream()
-                    .filter(run ->
-                            tonight.partOf(run.getId()).isEmpty() && !routine.longLived.includesAt(run, nowMillis))
-                    .toList();
-            caveats.addAll(Caveats.of(strangers, now.identified(), otherRuns));
+            caveats.addAll(Caveats.of(tonight, strangers, now.identified(), otherRuns));
         }
         Optional<Tonight> otherwise = otherRuns.equals(now.identified())
                 ? Optional.empty()
                 : Optional.of(survey.tonightOf(routine, otherRuns, times, nowMillis));
-        return Forecast.of(tonight, otherwise, pressure, unmatchedRules(nowMillis), longLived, caveats);
+        return Forecast.of(tonight, otherwise, strangers, pressure, unmatchedRules(nowMillis), longLived, caveats);
     }
 
     private List<String> unmatchedRules(long nowMillis) {

@@ -3,10 +3,9 @@ package io.foreflow.controller.planner.jobs;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +36,14 @@ final class JobNames {
     private static final Pattern SHARED_START_OF_IDS =
             Pattern.compile("(app-|application_|local-|spark-application-)\\d{4}");
 
-    private static final String MASK = "#";
+    private static final String MASK = NumberedName.MASK;
     /** No name or id has a control character. Alone it means nothing, but stored patterns may begin with it. */
     private static final String NARROW = "\t";
 
     private static final String NUMBERS_COUNT = NARROW + NARROW;
+
+    /** Without it, a stored pattern masks either all of a name's numbers or only its dates, as it did when it was stored. */
+    private static final String ANY_MASKED = NUMBERS_COUNT + NARROW;
 
     /** @param occurrence counts the runs of a job that runs several times a night from 0, and its {@link ExtraRuns} from -1 down */
     record Identity(String name, String user, String queue, int occurrence) {
@@ -58,55 +60,48 @@ final class JobNames {
         }
     }
 
-    /** Names with every number masked, where that would merge two jobs. */
-    private final Set<String> ambiguous = new HashSet<>();
+    /** By {@linkplain NumberedName#shape shape}, where masking every number would merge two jobs. */
+    private final Map<String, BitSet> tellingPlaces = new HashMap<>();
 
     private final Map<String, String> undatedByName = new ConcurrentHashMap<>();
     private final Map<String, String> maskedByName = new ConcurrentHashMap<>();
 
     JobNames(Collection<List<JobRun>> nights) {
-        Map<String, List<Set<String>>> byBareName = new HashMap<>();
-        nights.forEach(night -> night.stream()
-                .filter(run -> !run.getFailed())
-                .map(run -> undatedByName.computeIfAbsent(run.getName(), JobNames::undated))
-                .collect(Collectors.groupingBy(JobNames::bare, Collectors.toSet()))
-                .forEach((bare, names) -> byBareName
-                        .computeIfAbsent(bare, key -> new ArrayList<>())
-                        .add(names)));
-        byBareName.forEach((bare, namesByNight) -> {
-            if (areSeveralJobs(namesByNight)) {
-                ambiguous.add(bare);
-            }
-        });
-    }
-
-    /** A job that takes a new number at each launch has two on the odd night when it is run again. */
-    private static boolean areSeveralJobs(List<Set<String>> namesByNight) {
-        long nightsWithSeveral =
-                namesByNight.stream().filter(names -> names.size() > 1).count();
-        List<String> all = namesByNight.stream().flatMap(Set::stream).toList();
-        boolean recur = new HashSet<>(all).size() < all.size();
-        return recur ? nightsWithSeveral > 0 : 2 * nightsWithSeveral > namesByNight.size();
+        Map<String, NumberedName> cut = new HashMap<>();
+        List<Set<NumberedName>> names = nights.stream()
+                .map(night -> night.stream()
+                        .filter(run -> !run.getFailed())
+                        .map(run -> undatedByName.computeIfAbsent(run.getName(), JobNames::undated))
+                        .map(name -> cut.computeIfAbsent(name, NumberedName::of))
+                        .collect(Collectors.toSet()))
+                .toList();
+        NumberedName.grouped(names, NumberedName::shape)
+                .forEach((shape, ofShape) -> tellingPlaces.put(shape, NumberedName.tellingPlaces(ofShape)));
+        tellingPlaces.values().removeIf(BitSet::isEmpty);
     }
 
     /**
-     * Whether the pattern is the run's name or id, or the start of one and a star. A name may leave its date as #. A job with
+     * Whether the pattern is the run's name or id, or the start of one and a star. A name may have # for its date or any number. A job with
      * tags, such as "etl [sales/load]", also answers to "etl" and to "sales/load".
      */
     static boolean matches(String pattern, JobRun run) {
-        String name = run.getName();
-        int tags = name.endsWith("]") ? name.lastIndexOf(" [") : -1;
-        return matchesName(pattern, name)
-                || matchesId(pattern, run.getId())
-                || (tags >= 0
-                        && (matchesName(pattern, name.substring(0, tags))
-                                || matchesName(pattern, name.substring(tags + 2, name.length() - 1))));
+        return matches(pattern, run, true);
     }
 
-    private static boolean matchesName(String pattern, String name) {
+    private static boolean matches(String pattern, JobRun run, boolean anyMasked) {
+        String name = run.getName();
+        int tags = name.endsWith("]") ? name.lastIndexOf(" [") : -1;
+        return matchesName(pattern, name, anyMasked)
+                || matchesId(pattern, run.getId())
+                || (tags >= 0
+                        && (matchesName(pattern, name.substring(0, tags), anyMasked)
+                                || matchesName(pattern, name.substring(tags + 2, name.length() - 1), anyMasked)));
+    }
+
+    private static boolean matchesName(String pattern, String name, boolean anyMasked) {
         return pattern.endsWith("*")
                 ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
-                : pattern.equals(name) || matchesMasked(pattern, name);
+                : pattern.equals(name) || matchesMasked(pattern, name, anyMasked);
     }
 
     private static boolean matchesId(String pattern, String id) {
@@ -125,25 +120,37 @@ final class JobNames {
      */
     String toStored(String pattern, List<Forgetting> earlier) {
         boolean didNumbersCount = earlier.stream().anyMatch(JobNames::leavesNumberedOut);
-        return didNumbersCount || (ambiguous.contains(pattern) && !pattern.endsWith("*"))
-                ? NUMBERS_COUNT + pattern
+        if (didNumbersCount || (tellingPlaces.containsKey(pattern) && !pattern.endsWith("*"))) {
+            return NUMBERS_COUNT + pattern;
+        }
+        List<String> gained = undatedByName.keySet().stream()
+                .filter(name -> matchesMasked(pattern, name, true) && !matchesMasked(pattern, name, false))
+                .toList();
+        return !gained.isEmpty() && gained.stream().map(this::masked).allMatch(pattern::equals)
+                ? ANY_MASKED + pattern
                 : pattern;
     }
 
     static boolean leavesNumberedOut(Forgetting order) {
-        return order.getPattern().startsWith(NUMBERS_COUNT);
+        return markOf(order.getPattern()).equals(NUMBERS_COUNT);
     }
 
     static String fromStored(String stored) {
+        return stored.substring(markOf(stored).length());
+    }
+
+    private static String markOf(String stored) {
         if (stored.startsWith(NUMBERS_COUNT)) {
-            return stored.substring(NUMBERS_COUNT.length());
+            return stored.startsWith(ANY_MASKED) ? ANY_MASKED : NUMBERS_COUNT;
         }
-        return stored.startsWith(NARROW) ? stored.substring(NARROW.length()) : stored;
+        return stored.startsWith(NARROW) ? NARROW : "";
     }
 
     static boolean matchesStored(String stored, JobRun run) {
         String pattern = fromStored(stored);
-        return matches(pattern, run) && (!stored.startsWith(NUMBERS_COUNT) || pattern.equals(undated(run.getName())));
+        String mark = markOf(stored);
+        return matches(pattern, run, mark.equals(ANY_MASKED))
+                && (!mark.equals(NUMBERS_COUNT) || pattern.equals(undated(run.getName())));
     }
 
     private static boolean isSharedByAllIds(String start, String id) {
@@ -151,13 +158,15 @@ final class JobNames {
         return shared.lookingAt() && start.length() <= shared.end();
     }
 
-    private static boolean matchesMasked(String pattern, String name) {
+    private static boolean matchesMasked(String pattern, String name, boolean anyMasked) {
         // Masking is slow, and leaves alone what comes before the first mask and after the last.
         int first = pattern.indexOf(MASK);
         return first >= 0
                 && name.regionMatches(0, pattern, 0, first)
                 && name.endsWith(pattern.substring(pattern.lastIndexOf(MASK) + 1))
-                && (pattern.equals(undated(name)) || pattern.equals(bare(undated(name))));
+                && (pattern.equals(undated(name))
+                        || pattern.equals(bare(undated(name)))
+                        || (anyMasked && NumberedName.of(pattern).covers(NumberedName.of(undated(name)))));
     }
 
     /** Takes one night's runs in the order of their starts. A run that follows a failed one takes its place. */
@@ -180,8 +189,9 @@ final class JobNames {
     }
 
     private String masked(String fullName) {
-        String name = undatedByName.computeIfAbsent(fullName, JobNames::undated);
-        return ambiguous.contains(bare(name)) ? name : bare(name);
+        NumberedName name = NumberedName.of(undatedByName.computeIfAbsent(fullName, JobNames::undated));
+        BitSet places = tellingPlaces.get(name.shape());
+        return places == null ? name.shape() : name.keeping(places);
     }
 
     private static String undated(String name) {

@@ -34,10 +34,23 @@ final class Outcomes {
     /** In lengths of the job. */
     private static final double USUAL_DELAY_MAX = 4;
 
-    /** Of the usual variation, for a job whose shuffle has been measured tonight. */
-    private static final double MEASURED_VARIATION = 0.5;
     /** The deviation of the logarithm of the work that is left, for all that the routine lacks, such as new jobs. */
     private static final double NIGHT_VARIATION = 0.12;
+
+    /** The chance that a running job's shuffles are not its usual ones. */
+    private static final double OTHER_PLAN = 0.25;
+
+    /** The chance that a job which has only just been given up does start, and that one which is late does not. */
+    private static final double OTHER_FATE = 0.25;
+
+    /** The deviation of a start that one night alone has shown, as a part of that night. */
+    private static final double START_VARIATION_ASSUMED = 0.15;
+
+    /** A start that varies less is set by the clock, and a few nights show all that it does. */
+    private static final double CLOCK_DEVIATION_MAX_SECONDS = 20;
+
+    /** For each job, the chance of being left out, and that of being held up for up to its length, beyond what was learnt. */
+    private static final double MISHAP = 0.02;
 
     /** Which of a {@linkplain RecurringJob.Doubt doubt's} causes a job waits for. */
     enum Reading {
@@ -112,31 +125,80 @@ final class Outcomes {
         // It was given up for not having followed a job that it may not wait for.
         boolean mayYetCome =
                 reading == Reading.LAST_CAUSE && chance == 0 && !part.isPassed && tonight.routine.expects(part.job);
-        double variation = tonight.routine.variation * (part.isMeasured ? MEASURED_VARIATION : 1);
+
         double contention =
                 pressure.busyShare() * (CONTENTION + USUAL_DELAY * Math.min(USUAL_DELAY_MAX, part.job.usualDelay()));
         SplittableRandom random = new SplittableRandom(part.job.index);
         // It runs in just its share of the draws. By chance alone, half of all ranges would allow for its absence.
         int[] ranks = IntArrays.shuffle(IntStream.range(0, pairs).toArray(), new Random(random.nextLong()));
+        double doubt = Math.sqrt(Routine.doubtAfter(part.job.runs.size()));
+        double skew = Math.pow(tonight.routine.variation * doubt, 2) / 2;
         double deviation = 0;
         for (int draw = 0; draw < draws; draw++) {
             // Each second draw mirrors the one before, which takes most of the chance out of the median.
             // Only the range allows for lengths being skewed, so that a chain is expected to take the sum of its usual
             // lengths.
-            deviation = draw % 2 == 0 ? variation * random.nextGaussian() : -deviation;
+            deviation = draw % 2 == 0 ? tonight.routine.variation * random.nextGaussian() : -deviation;
             double stretch = IDLE_STRETCH + contention * contentionFactors[draw];
-            double seconds = (part.left.computeSeconds() + stretch * part.left.aloneSeconds())
-                    * (draw < half ? Math.max(0, 1 + deviation) : Math.exp(deviation))
-                    * nightFactors[draw];
-            if (ranks[draw / 2 % pairs] < Math.round(chance * pairs) || (mayYetCome && end[draw] > 0)) {
+            double usualSeconds = part.left.computeSeconds() + stretch * part.left.aloneSeconds();
+            double seconds = draw < half
+                    ? usualSeconds * Math.max(0, 1 + deviation)
+                    : drawLength(part, usualSeconds, Math.exp(deviation * doubt - skew) * nightFactors[draw], random);
+            if (ranks[draw / 2 % pairs] < Math.round((draw < half ? chance : doubted(part, chance)) * pairs)
+                    || (mayYetCome && end[draw] > 0)) {
                 end[draw] = Math.max(0, end[draw] + (waits ? part.job.lagSeconds : 0)) + seconds;
                 nightEnds[draw] = Math.max(nightEnds[draw], end[draw]);
             }
         }
     }
 
+    private static double doubted(Part part, double chance) {
+        if (part.mayYetStart) {
+            return Math.max(chance, OTHER_FATE);
+        }
+        return switch (part.state) {
+            case LATE -> chance * (1 - OTHER_FATE);
+            case WAITING -> chance * (1 - MISHAP);
+            default -> chance;
+        };
+    }
+
+    private double drawLength(Part part, double usualSeconds, double factor, SplittableRandom random) {
+        boolean byAge = part.run.isPresent() && random.nextDouble() < OTHER_PLAN;
+        // Time that has passed with no sign of progress is as uncertain as the time to come.
+        double spentSeconds = byAge ? part.ageSeconds : part.unmeasuredSeconds;
+        double seconds =
+                Math.abs(((byAge ? part.leftByAgeSeconds : usualSeconds) + spentSeconds) * factor - spentSeconds);
+        if (random.nextDouble() < MISHAP + tonight.routine.failingShare) {
+            seconds += random.nextDouble() * part.job.tookSeconds;
+        }
+        if (part.isReplaced) {
+            // It may be another job altogether, which the usual one has yet to follow.
+            seconds += random.nextBoolean() ? 0 : 2 * random.nextDouble() * tonight.routine.jobSeconds;
+        }
+        return seconds;
+    }
+
+    /** It has not started, so a start that is drawn in the past comes as much after the usual one instead. */
+    private void drawReleases(Part part, double[] ready) {
+        double usualSeconds = tonight.releaseSeconds(part);
+        Arrays.fill(ready, usualSeconds);
+        int nights = part.job.runs.size();
+        boolean isClocks = nights > 1 && part.job.releaseDeviationSeconds < CLOCK_DEVIATION_MAX_SECONDS;
+        double deviationSeconds = Math.hypot(
+                part.job.releaseDeviationSeconds,
+                isClocks ? 0 : START_VARIATION_ASSUMED * tonight.routine.nightSeconds / nights);
+        if (Double.isFinite(usualSeconds) && part.state == Tonight.State.WAITING) {
+            SplittableRandom random = new SplittableRandom(~(long) part.job.index << 1);
+            for (int draw = half; draw < draws; draw++) {
+                ready[draw] = usualSeconds + deviationSeconds * random.nextGaussian();
+                ready[draw] = ready[draw] < 0 ? 2 * usualSeconds - ready[draw] : ready[draw];
+            }
+        }
+    }
+
     private void findReadiness(Part part, double[] ready) {
-        Arrays.fill(ready, tonight.releaseSeconds(part));
+        drawReleases(part, ready);
         tonight.predecessors(part)
                 .filter(before -> reading != Reading.FIRST_CAUSE || !part.job.isUnproven(before.job))
                 .forEach(before -> Arrays.setAll(ready, draw -> Math.max(ready[draw], ends[before.job.index][draw])));

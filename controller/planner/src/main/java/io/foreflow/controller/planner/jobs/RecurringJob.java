@@ -44,6 +44,9 @@ final class RecurringJob {
     double startSeconds;
     /** How far into a night the clock lets it start. Minus infinity if only its predecessors have ever held it. */
     double releaseSeconds;
+    /** The standard deviation of that, as when it waits for its input. */
+    double releaseDeviationSeconds;
+
     /** How far into a night the first of the jobs that it waits for starts, or else the job itself. */
     double chainStartSeconds;
     /** How far into a usual night it would free the jobs after it. One that is not expected takes no time then. */
@@ -54,6 +57,9 @@ final class RecurringJob {
     double leewaySeconds;
     /** From its last predecessor's end to its start. */
     double lagSeconds;
+    /** The longest that it waits then. */
+    double lagMaxSeconds;
+
     /** Its place in the routine, after all its predecessors. */
     int index;
 
@@ -144,7 +150,7 @@ final class RecurringJob {
         return sorted.length == 0 ? 0 : (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
     }
 
-    private static OptionalDouble variance(double[] values) {
+    static OptionalDouble variance(double[] values) {
         double mean = Arrays.stream(values).average().orElse(0);
         return values.length < 2
                 ? OptionalDouble.empty()

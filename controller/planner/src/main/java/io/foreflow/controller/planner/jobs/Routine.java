@@ -4,6 +4,7 @@ import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ final class Routine {
 
     private static final int EARLY_PERIOD_PARTS = 48;
 
+    /** A few nights do not show all that a start does, so a run that is early by fewer further margins may count after all. */
+    private static final int EARLY_MARGINS_MAX = 3;
+
     /** A start is at an odd hour if it is further from the median than that margin and so many median deviations. */
     private static final int ODD_DEVIATIONS = 5;
 
@@ -50,14 +54,24 @@ final class Routine {
     final List<RecurringJob> jobs;
 
     final double lagSeconds;
+
+    /** How much sooner or later than on any usual night a job may well start. */
+    final double marginSeconds;
+
     final int nightCount;
     /** From the first start to the last end. */
     final double nightSeconds;
+    /** The mean length of a job. */
+    final double jobSeconds;
+
     /** How much a job's own work varies between nights: the deviation of the logarithm. Long jobs count for more. */
     final double variation;
 
     /** The chance that a job which is expected does not run. */
     final double leftOutShare;
+
+    /** The chance that a run fails. */
+    final double failingShare;
 
     /** How many jobs of a usual night run on no other, such as ad hoc queries. One night cannot tell, and gives 0. */
     final long oneOffCount;
@@ -68,6 +82,7 @@ final class Routine {
     /** Takes earlier nights' runs, in the order of their starts. */
     Routine(List<JobRun> earlier, LongLived longLived, List<JobRule> rules, Nights nights) {
         this.longLived = longLived;
+        marginSeconds = Math.max(EARLY_SECONDS, (double) nights.period().toSeconds() / EARLY_PERIOD_PARTS);
         NavigableMap<Long, List<JobRun>> byNight = nights.split(longLived.batchOf(earlier));
         byNight.values().removeIf(night -> NightReport.endOf(night) == 0);
         while (byNight.size() > NIGHTS_MAX) {
@@ -98,7 +113,13 @@ final class Routine {
         oneOffCount = nightCount < 2
                 ? 0
                 : all.stream().filter(job -> job.runs.size() == 1).count() / nightCount;
+        jobSeconds = all.stream().mapToDouble(job -> job.tookSeconds).average().orElse(0);
         variation = variationOf(all);
+        failingShare = byNight.values().stream()
+                .flatMap(List::stream)
+                .mapToInt(run -> run.getFailed() ? 1 : 0)
+                .average()
+                .orElse(0);
         leftOutShare = leftOutShareOf(all, byNight.navigableKeySet());
         Dependencies dependencies = new Dependencies(all, nights);
         lagSeconds = dependencies.lagSeconds();
@@ -161,7 +182,8 @@ final class Routine {
                 .count();
         boolean isFar =
                 job.startSeconds - secondsInto(run) > MOVE_MAX * nights.period().toSeconds();
-        return repeats == 0 || (repeats == 1 && isFar != otherwise);
+        boolean mayBeChance = job.earliestSeconds - secondsInto(run) < EARLY_MARGINS_MAX * marginSeconds;
+        return repeats == 0 ? !(otherwise && mayBeChance) : repeats == 1 && isFar != otherwise;
     }
 
     private double secondsInto(JobRun run) {
@@ -169,13 +191,18 @@ final class Routine {
     }
 
     private void boundStart(RecurringJob job) {
-        double marginSeconds = Math.max(EARLY_SECONDS, (double) nights.period().toSeconds() / EARLY_PERIOD_PARTS);
+
         ToDoubleFunction<JobRun> deviation = run -> Math.abs(secondsInto(run) - job.startSeconds);
         double oddSeconds = marginSeconds + ODD_DEVIATIONS * RecurringJob.median(job.runs.values(), deviation);
-        DoubleSummaryStatistics starts = job.runs.values().stream()
+        double[] usualStarts = job.runs.values().stream()
                 .filter(run -> deviation.applyAsDouble(run) <= oddSeconds)
                 .mapToDouble(this::secondsInto)
-                .summaryStatistics();
+                .toArray();
+        DoubleSummaryStatistics starts = Arrays.stream(usualStarts).summaryStatistics();
+        if (Double.isFinite(job.releaseSeconds)) {
+            job.releaseDeviationSeconds =
+                    Math.sqrt(RecurringJob.variance(usualStarts).orElse(0)) * doubtAfter(usualStarts.length);
+        }
         job.leewaySeconds = Math.max(marginSeconds, starts.getMax() - starts.getMin());
         double ownSeconds = starts.getMin() - job.leewaySeconds;
         job.earliestSeconds = Double.isFinite(job.releaseSeconds)
@@ -195,6 +222,11 @@ final class Routine {
                 : job.predecessors.stream()
                         .mapToDouble(before -> before.freesSeconds)
                         .reduce(job.releaseSeconds, Math::max);
+    }
+
+    /** The next night strays further from a few nights' middle than they do themselves, by about this factor. */
+    static double doubtAfter(int nights) {
+        return 1 + 2.0 / nights;
     }
 
     /** A job that is new has been left out of no night before its first. */

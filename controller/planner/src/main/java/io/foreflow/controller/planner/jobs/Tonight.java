@@ -30,6 +30,9 @@ final class Tonight {
     /** A job that has overrun is taken to need this part of its overrun again. */
     private static final double OVERRUN_LEFT = 0.5;
 
+    /** A job whose start varies is not late until this many deviations after its usual one. */
+    private static final double START_DEVIATIONS = 2;
+
     /** A job that starts up to this long after the time of day in its rule has missed it, and is not a day early. */
     private static final long MISSED_MAX_MILLIS = Duration.ofHours(3).toMillis();
 
@@ -54,6 +57,12 @@ final class Tonight {
         State state = State.WAITING;
         /** When it could start if no job that has yet to start were to run. Infinite behind one that is running. */
         double readySeconds;
+        /** The same if every start that varies were at its latest. */
+        double latestReadySeconds;
+
+        /** Its last run tonight has failed. */
+        boolean hasFailed;
+
         /** When its run ended, or else infinity. */
         double endSeconds = Double.POSITIVE_INFINITY;
         /** A job that waits for it, or for one that waits for it, has started since it was ready. */
@@ -63,6 +72,18 @@ final class Tonight {
         double chance = 1;
 
         Work left = new Work(0, 0);
+        /** What is left if its shuffles say nothing of how far it has got, as when its plan has changed. */
+        double leftByAgeSeconds;
+
+        /** For how long it has run. */
+        double ageSeconds;
+
+        /** For how much of that it has shown no progress. */
+        double unmeasuredSeconds;
+
+        /** It is absent, but has not been for long. */
+        boolean mayYetStart;
+
         /** What is left includes a shuffle that is being fetched. */
         boolean isMeasured;
         /** What it still needs if its shuffles go first. */
@@ -163,7 +184,7 @@ final class Tonight {
 
     /** What its job still needs, beyond what the shuffle's busiest resource does. */
     Work restOfJob(Part part, ShuffleProgress shuffle) {
-        if (part.job.shuffles.isEmpty() || !times.sawStart(part.sample())) {
+        if (!showsProgress(part)) {
             return new Work(part.job.workAfter(0).bestSeconds(), 0)
                     .plus(secondsTo(part.sample().getStartMillis()) - shuffle.aloneSeconds(), 0);
         }
@@ -223,9 +244,14 @@ final class Tonight {
         part.readySeconds = predecessors(part)
                 .mapToDouble(before -> before.run.isPresent() ? before.endSeconds : before.readySeconds)
                 .reduce(releaseSeconds(part), Math::max);
-        if (part.run.filter(JobRun::getFailed).isPresent()) {
+        part.latestReadySeconds = predecessors(part)
+                .mapToDouble(before -> before.run.isPresent() ? before.endSeconds : before.latestReadySeconds)
+                .reduce(releaseSeconds(part) + START_DEVIATIONS * part.job.releaseDeviationSeconds, Math::max);
+        part.hasFailed = part.run.filter(JobRun::getFailed).isPresent();
+        if (part.hasFailed) {
             // It is ready to be tried again.
             part.readySeconds = secondsTo(part.sample().getEndMillis());
+            part.latestReadySeconds = part.readySeconds;
             part.run = Optional.empty();
         }
         if (part.run.isEmpty() && part.readySeconds <= 0 && routine.expects(part.job)) {
@@ -257,13 +283,19 @@ final class Tonight {
             return State.WAITING;
         }
         // Had it only been left out, the next job would have started in its place.
-        boolean holdsUpOthers = -part.readySeconds < LATE_MAX * routine.nightSeconds
+        boolean holdsUpOthers = -part.latestReadySeconds < LATE_MAX * routine.nightSeconds
                 && waitingAfter(part).anyMatch(next -> routine.expects(next.job) && isOverdue(next));
-        return holdsUpOthers || Double.isFinite(part.deadlineSeconds) ? State.LATE : State.ABSENT;
+        boolean awaitsRetry = part.hasFailed && -part.readySeconds < routine.marginSeconds;
+        return holdsUpOthers || awaitsRetry || Double.isFinite(part.deadlineSeconds) ? State.LATE : State.ABSENT;
+    }
+
+    /** Whether it was to run tonight, and has been given up. */
+    boolean isMissed(Part part) {
+        return part.state == State.ABSENT && (part.hasFailed || routine.expects(part.job));
     }
 
     private boolean isOverdue(Part part) {
-        return part.readySeconds < -GRACE_SECONDS - routine.lagSeconds;
+        return part.latestReadySeconds < -GRACE_SECONDS - part.job.lagMaxSeconds;
     }
 
     private void project(Part part) {
@@ -272,7 +304,8 @@ final class Tonight {
         switch (part.state) {
             case ENDED -> {}
             case ABSENT -> {
-                boolean isOver = part.isPassed || part.readySeconds < -routine.lagSeconds;
+                boolean isOver = part.isPassed || part.latestReadySeconds < -part.job.lagMaxSeconds;
+                part.mayYetStart = isMissed(part) && !part.isPassed && -part.latestReadySeconds < routine.marginSeconds;
                 part.chance = isOver ? 0 : (double) job.runs.size() / routine.nightCount;
                 part.left = job.workAfter(0);
             }
@@ -280,6 +313,10 @@ final class Tonight {
                 Optional<ShuffleProgress> shuffle =
                         Optional.ofNullable(newestByJobId.get(part.sample().getId()));
                 part.isMeasured = shuffle.filter(ShuffleProgress::isFetching).isPresent();
+                part.ageSeconds = -secondsTo(part.sample().getStartMillis());
+                part.leftByAgeSeconds = secondsLeft(job.tookSeconds, part.ageSeconds);
+                part.unmeasuredSeconds =
+                        showsProgress(part) ? -secondsTo(times.lastFetchMillis(part.sample())) : part.ageSeconds;
                 part.left = workLeft(part, shuffle);
                 part.needSeconds = part.left.seconds();
                 comingBytes += job.bytesAfter(times.count(part.sample().getId()));
@@ -292,28 +329,33 @@ final class Tonight {
         }
     }
 
+    /** Whether tonight's shuffles can be set against its usual ones. */
+    private boolean showsProgress(Part part) {
+        return !part.job.shuffles.isEmpty() && times.sawStart(part.sample());
+    }
+
     private Work workLeft(Part part, Optional<ShuffleProgress> newest) {
-        JobRun run = part.sample();
-        double computedSeconds = -secondsTo(times.lastFetchMillis(run));
-        if (part.isMeasured) {
-            // Blocks that reducers read from their own host keep a shuffle open while its job moves on.
-            ShuffleProgress shuffle = newest.orElseThrow();
-            int position = times.positionOf(shuffle);
-            double aloneSeconds = position < part.job.shuffles.size()
-                    ? times.aloneSeconds(shuffle, part.job.shuffles.get(position))
-                    : shuffle.aloneSeconds();
-            return restOfJob(part, shuffle)
-                    .plus(-Math.min(computedSeconds, part.job.leadSeconds(position + 1)), aloneSeconds);
+        double aloneSeconds = part.isMeasured ? aloneSeconds(part.job, newest.orElseThrow()) : 0;
+        if (!showsProgress(part)) {
+            return new Work(part.leftByAgeSeconds, 0).plus(-aloneSeconds, aloneSeconds);
         }
-        if (!times.sawStart(run)) {
-            double seconds = part.job.tookSeconds + secondsTo(run.getStartMillis());
-            return new Work(Math.max(seconds, -OVERRUN_LEFT * seconds), 0);
-        }
-        int done = newest.map(times::positionOf).orElse(times.count(run.getId()));
-        double leadSeconds = part.job.leadSeconds(done);
-        return part.job
-                .workAfter(done)
-                .plus(Math.max(-computedSeconds, OVERRUN_LEFT * (computedSeconds - leadSeconds) - leadSeconds), 0);
+        // Blocks that reducers read from their own host keep a shuffle open while its job moves on.
+        int begun =
+                newest.map(times::positionOf).orElse(times.count(part.sample().getId())) + (part.isMeasured ? 1 : 0);
+        double leadSeconds = part.job.leadSeconds(begun);
+        return (part.isMeasured ? restOfJob(part, newest.orElseThrow()) : part.job.workAfter(begun))
+                .plus(secondsLeft(leadSeconds, part.unmeasuredSeconds) - leadSeconds, aloneSeconds);
+    }
+
+    private double aloneSeconds(RecurringJob job, ShuffleProgress shuffle) {
+        int position = times.positionOf(shuffle);
+        return position < job.shuffles.size()
+                ? times.aloneSeconds(shuffle, job.shuffles.get(position))
+                : shuffle.aloneSeconds();
+    }
+
+    private static double secondsLeft(double usualSeconds, double spentSeconds) {
+        return Math.max(usualSeconds - spentSeconds, OVERRUN_LEFT * (spentSeconds - usualSeconds));
     }
 
     private void addUpChain(Part part) {

@@ -209,6 +209,40 @@ class ForesightTest {
     }
 
     @Test
+    void aJobWhoseShufflesWereNeverTimedIsNoNearerItsEndForHavingFetchedOne() {
+        usualNights(0);
+        end("backup", 0, 500);
+        end("extract", 0, 600);
+        start("join", 600);
+        for (int second : List.of(610, 900)) {
+            nowMillis = nightMillis + 1000L * second;
+            foresight.outlook(List.of(shuffle("join", 1, 1)));
+        }
+
+        assertThat(expectedEndSeconds()).isCloseTo(1500, within(30L));
+    }
+
+    @Test
+    void theRangeHoldsTheUsualEndOfAJobThatLacksAShuffleTonight() {
+        for (int night = 1; night <= 3; night++) {
+            nightMillis = night * DAY_MILLIS;
+            list(
+                    run("sales", 0)
+                            .setEndMillis(nightMillis + 1_000_000)
+                            .addShuffles(step(50).setLeadSeconds(50))
+                            .build(),
+                    1000);
+        }
+        nightMillis = 4 * DAY_MILLIS;
+        start("sales", 0);
+        nowMillis += 700_000;
+
+        Forecast forecast = foresight.forecast();
+
+        assertThat(nightMillis + 1_000_000).isBetween(forecast.earliestEndMillis(), forecast.latestEndMillis());
+    }
+
+    @Test
     void theGapsBetweenJobsCountAndABystanderIsNoPredecessor() {
         for (int night = 1; night <= 3; night++) {
             nightMillis = night * DAY_MILLIS;

@@ -38,6 +38,28 @@ class JobNamesTest {
                 .containsExactly("shard 2 #", "shard 1 #");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "step1_09012027, step2_09012027, step2_10012027",
+        "step1_270109, step2_270110, step2_270111",
+        "step1_31-Jan-2027, step2_31-Jan-2027, step2_01-Feb-2027",
+        "step1_1042, step2_1043, step2_1045"
+    })
+    void onlyTheNumberThatTellsJobsApartIsKept(String first, String second, String secondTonight) {
+        JobNames names = new JobNames(List.of(runs(first, second)));
+
+        assertThat(names.identify(runs(secondTonight)).keySet())
+                .extracting(Object::toString)
+                .containsExactly("step2_#");
+        String order = names.toStored("step2_#", List.of());
+        assertThat(runs(first, second))
+                .extracting(run -> JobNames.matches("step2_#", run), run -> JobNames.matchesStored(order, run))
+                .containsExactly(tuple(false, false), tuple(true, true));
+        assertThat(runs(second))
+                .as("an earlier release's order drops no more than it did")
+                .noneMatch(run -> JobNames.matchesStored("step2_#", run));
+    }
+
     @Test
     void aRetryUnderTheNextNumberIsTheSameJob() {
         List<JobRun> night = new ArrayList<>(runs("load 7", "load 8"));

@@ -270,6 +270,7 @@ class TimesOfNightTest {
     @CsvSource({"5, 0, true", "5, 10, false", "2, 10, false", "1, 10, true"})
     void aDependencyIsKnownOnlyOnceTheStartHasMovedWithTheEnd(int nights, int stepMinutes, boolean isUnproven) {
         chain(nights, stepMinutes, "ledger");
+
         Foresight foresight = foresight(TWO_AM);
 
         List<String> doubted = isUnproven ? List.of("ledger") : List.of();
@@ -280,6 +281,7 @@ class TimesOfNightTest {
                         foresight.forecast().caveats(),
                         foresight.night(0).orElseThrow().caveats()))
                 .allSatisfy(caveats -> assertThat(caveats)
+                        .filteredOn(caveat -> !caveat.matches("Left out.*: export, load"))
                         .hasSameSizeAs(doubted)
                         .allMatch(caveat -> caveat.endsWith(": report after ledger")));
     }
@@ -335,6 +337,63 @@ class TimesOfNightTest {
                 .isCloseTo(
                         millis(TWO_AM.plusHours(2)),
                         within(Duration.ofMinutes(12).toMillis()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-60, 90})
+    void theRangeHoldsStartsAsVariedAsTheEarlierOnes(int minute) {
+        IntStream.rangeClosed(1, 5)
+                .forEach(back -> ran("ledger", TWO_AM.minusDays(back).plusMinutes(back * 2 % 5 * 30L), 10));
+
+        Forecast forecast = foresight(TWO_AM.plusMinutes(minute)).forecast();
+
+        assertInRange(forecast, TWO_AM.plusMinutes(Math.max(0, minute) + 20));
+        assertInRange(forecast, TWO_AM.plusMinutes(125));
+        assertThat(forecast.criticalPath()).extracting(Forecast.Expected::state).containsExactly("waiting");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLastJobThatHasFailedOrIsLateIsAllowedForAndThenNamed(boolean hasFailed) {
+        nightly("ledger", TWO_AM, 60);
+        nightly("report", TWO_AM.plusHours(2), 180);
+        ran("ledger", TWO_AM, 60);
+        if (hasFailed) {
+            ran("report", TWO_AM.plusHours(2), 1);
+            JobRun last = log.runs().get(log.runs().size() - 1);
+            log.apply(RunLogChange.newBuilder()
+                    .addRuns(last.toBuilder().setFailed(true))
+                    .build());
+        }
+
+        assertInRange(foresight(TWO_AM.plusMinutes(123)).forecast(), TWO_AM.plusMinutes(305));
+        assertThat(foresight(TWO_AM.plusHours(8)).forecast().caveats())
+                .singleElement()
+                .asString()
+                .endsWith(": report");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewJobThatRunsPastItsDeadlineIsAtRisk(boolean hasHistory) {
+        if (hasHistory) {
+            nightly("export", TWO_AM.minusHours(3), 10);
+        }
+        running("ledger", TWO_AM);
+        deadline("06:00");
+
+        assertThat(foresight(TWO_AM.plusMinutes(5)).forecast().atRisk()).isEmpty();
+        assertDue(foresight(TWO_AM.plusMinutes(250)).forecast(), TWO_AM.plusHours(4));
+    }
+
+    @Test
+    void soIsOneThatTheNextJobHasStartedWithout() {
+        nightly("ledger", TWO_AM, 60);
+        nightly("report", TWO_AM.plusHours(1), 60);
+        running("report", TWO_AM.plusHours(1));
+        deadline("03:30");
+
+        assertDue(foresight(TWO_AM.plusMinutes(70)).forecast(), TWO_AM.plusMinutes(90));
     }
 
     @Test

@@ -1,0 +1,106 @@
+package io.foreflow.controller.planner.jobs;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A job's name, cut at its numbers. A mask counts as a number, and so does a date such as 09-Jan-2027.
+ *
+ * @param shape the name with a mask for each number
+ */
+record NumberedName(String shape, List<String> numbers) {
+    static final String MASK = "#";
+
+    private static final Pattern NUMBER = Pattern.compile(
+            "(?i)\\d{1,4}[-_ ]?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[-_ ]?\\d{2,4}(?!\\d)|\\d+|" + MASK);
+
+    static NumberedName of(String name) {
+        Matcher numbers = NUMBER.matcher(name);
+        return new NumberedName(
+                numbers.replaceAll(MASK),
+                numbers.reset().results().map(MatchResult::group).toList());
+    }
+
+    /** The places of the numbers that tell jobs apart, among names of one shape. Of two that would do, the one that changes more is dropped. */
+    static BitSet tellingPlaces(List<Set<NumberedName>> nights) {
+        BitSet places = new BitSet();
+        if (!areSeveralJobs(nights)) {
+            return places;
+        }
+        List<NumberedName> all = nights.stream().flatMap(Set::stream).toList();
+        List<Set<String>> values = IntStream.range(0, all.get(0).numbers.size())
+                .mapToObj(place ->
+                        all.stream().map(name -> name.numbers.get(place)).collect(Collectors.toSet()))
+                .toList();
+        IntStream.range(0, values.size())
+                .filter(place -> values.get(place).size() > 1)
+                .forEach(places::set);
+        Comparator<Set<String>> byChange = Comparator.<Set<String>>comparingInt(Set::size)
+                .thenComparingInt(
+                        numbers -> numbers.stream().mapToInt(String::length).sum());
+        for (int place : places.stream()
+                .boxed()
+                .sorted(Comparator.comparing(values::get, byChange.reversed()))
+                .toList()) {
+            places.clear(place);
+            places.set(place, places.isEmpty() || mergesJobs(nights, places));
+        }
+        return places;
+    }
+
+    /** With the numbers at all other places masked. */
+    String keeping(BitSet places) {
+        StringBuilder name = new StringBuilder();
+        int from = 0;
+        for (int place = 0; place < numbers.size(); place++) {
+            int mask = shape.indexOf(MASK, from);
+            name.append(shape, from, mask).append(places.get(place) ? numbers.get(place) : MASK);
+            from = mask + 1;
+        }
+        return name.append(shape, from, shape.length()).toString();
+    }
+
+    /** Whether this is the other with some of its numbers masked. */
+    boolean covers(NumberedName other) {
+        return shape.equals(other.shape)
+                && IntStream.range(0, numbers.size())
+                        .allMatch(place -> numbers.get(place).equals(MASK)
+                                || numbers.get(place).equals(other.numbers.get(place)));
+    }
+
+    private static boolean mergesJobs(List<Set<NumberedName>> nights, BitSet places) {
+        return grouped(nights, name -> name.keeping(places)).values().stream().anyMatch(NumberedName::areSeveralJobs);
+    }
+
+    /** By key, the names of each night that has any. */
+    static Map<String, List<Set<NumberedName>>> grouped(
+            List<Set<NumberedName>> nights, Function<NumberedName, String> key) {
+        Map<String, List<Set<NumberedName>>> groups = new HashMap<>();
+        nights.forEach(night -> night.stream()
+                .collect(Collectors.groupingBy(key, Collectors.toSet()))
+                .forEach((shared, names) -> groups.computeIfAbsent(shared, unused -> new ArrayList<>())
+                        .add(names)));
+        return groups;
+    }
+
+    /** A job that takes a new number at each launch has two on the odd night when it is run again. */
+    private static boolean areSeveralJobs(List<Set<NumberedName>> nights) {
+        long nightsWithSeveral =
+                nights.stream().filter(names -> names.size() > 1).count();
+        List<NumberedName> all = nights.stream().flatMap(Set::stream).toList();
+        boolean recur = new HashSet<>(all).size() < all.size();
+        return recur ? nightsWithSeveral > 0 : 2 * nightsWithSeveral > nights.size();
+    }
+}

@@ -1,0 +1,24 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.wire.JobRun;
+import java.util.List;
+
+/**
+ * A running job that has no part in {@link Tonight}. Times are in seconds from now.
+ *
+ * @param latestSeconds how long the range allows for it, since nothing says how long it will take
+ * @param deadlineSeconds the time of day in its rule, or infinity
+ */
+record Stranger(JobRun run, double latestSeconds, double deadlineSeconds) {
+    /** In lengths of the mean job. */
+    private static final double LONG_JOB = 2;
+
+    /** It may be a long job, or run for as long again. */
+    static Stranger of(JobRun run, Tonight tonight, List<JobRule> rules) {
+        return new Stranger(
+                run,
+                Math.max(LONG_JOB * tonight.routine.jobSeconds, (tonight.nowMillis - run.getStartMillis()) / 1e3),
+                tonight.deadlineSecondsOfStranger(
+                        run, JobRule.of(run, rules).deadline().flatMap(Deadline::timeOfDay)));
+    }
+}

@@ -1,0 +1,25 @@
+package io.foreflow.controller.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HeapNeedTest {
+    private static final long MB = 1 << 20;
+
+    private final HeapNeed need = new HeapNeed(384 * MB);
+
+    @Test
+    void aBurstOfGarbageDoesNotGrowASmallClustersHeapButDataThatStaysDoes() {
+        assertThat(LongStream.of(100, 420, 560, 560, 328, 100).map(live -> need.look(1, live * MB)))
+                .allMatch(bytes -> bytes < 400 * MB);
+
+        assertThat(LongStream.range(0, 30).map(look -> need.look(1, 300 * MB))).endsWith(900 * MB);
+    }
+
+    @Test
+    void aLargeClustersHeapGrowsAtOnce() {
+        assertThat(need.look(1000, 1000 * MB)).isEqualTo(3000 * MB);
+    }
+}
