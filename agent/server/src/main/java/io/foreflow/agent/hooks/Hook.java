@@ -221,6 +221,8 @@ final class Hook implements HookListener {
         Calls.Opening opening =
                 client == null ? null : client.calls.opening(call, guest).orElse(null);
         boolean makesSense = number >= 0 && answered >= 0 && answered <= asked && asked <= chunks;
+        boolean passesThrough = session.mode() == Mode.PASS_THROUGH
+                || !(opening == null ? session.trial().isAll() : session.trial().includes(opening.shuffle()));
         long heapBytes = STREAM_BYTES + (long) CHUNK_BYTES * chunks;
         String application = opening == null
                 ? Unmanaged.UNKNOWN
@@ -231,13 +233,11 @@ final class Hook implements HookListener {
                 || opening.blocks() != chunks
                 || !take(application, heapBytes)) {
             orders.release(number, Orders.ALL);
-            if (client != null && (opening != null || client.calls.namesOutputs(call))) {
+            if (client != null && !passesThrough && (opening != null || client.calls.namesOutputs(call))) {
                 hooks.unmanaged.missed(application, chunks);
             }
             return;
         }
-        boolean passesThrough =
-                session.mode() == Mode.PASS_THROUGH || !session.trial().includes(opening.shuffle());
         LongConsumer count = passesThrough ? session.meter()::passedThrough : session.meter()::sentUnlabelled;
         Stream stream = new Stream(
                 new ServedStream(client.connection, number, chunks, orders, count), client, application, heapBytes);

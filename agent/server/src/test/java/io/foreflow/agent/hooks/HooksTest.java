@@ -20,6 +20,16 @@ class HooksTest {
     private final Server server = host.service();
 
     @Test
+    void whatIsMeantToPassThroughIsNoProblem() {
+        session.setMode(Mode.PASS_THROUGH);
+        server.open(1, "app", 0, 100_000);
+        host.timers.passMillis(3000);
+        server.open(2, "app", 0, 100_000);
+
+        assertThat(host.hooks.unmanagedProblem()).isEmpty();
+    }
+
+    @Test
     void fetchesThatStayUnmanagedAreAProblemUntilTheyAreManagedAgain() {
         host.calls.timesOut = true;
         server.fetch(1, "app", 50).agent.ended(1);
