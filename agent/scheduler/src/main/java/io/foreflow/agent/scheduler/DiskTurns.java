@@ -53,7 +53,7 @@ final class DiskTurns implements DiskGate.Valve {
         this.guide = guide;
         this.inventory = inventory;
         gates = new Gates(settings, nicBytesPerSecond, actions, inventory, this);
-        readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
+        readAhead = new ReadAhead(settings, actions, cache, inventory, guide, gates);
         steerer = new Steerer(actions, gates, guide, cache.chores);
         loads = new Loads(
                 actions,

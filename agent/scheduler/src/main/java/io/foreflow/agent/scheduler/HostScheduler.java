@@ -2,6 +2,7 @@ package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Guidance;
@@ -54,6 +55,9 @@ public interface HostScheduler extends Observer, Guidance {
         default long deviceBytes(int disk) {
             return 0;
         }
+
+        /** There is no heap for the marks on its blocks, so it is neither read ahead nor predicted. This is said often. */
+        default void hasTooManyBlocks(Shuffle shuffle) {}
 
         /** Gives up whatever the cache holds of a range, however it came there. */
         void drop(Block range);

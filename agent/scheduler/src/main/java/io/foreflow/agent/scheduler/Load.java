@@ -1,6 +1,7 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.agent.scheduler.cache.CacheRead;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.common.model.Block;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public final class Load {
     final @Nullable CacheRead state;
 
     public Load(Block range) {
-        this(range, null, 0);
+        this(range, null, DiskOrder.SEEMS_CACHED);
     }
 
     public Load(Block range, @Nullable CacheRead state, long delayNanos) {

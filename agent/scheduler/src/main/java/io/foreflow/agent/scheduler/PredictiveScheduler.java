@@ -237,7 +237,7 @@ public final class PredictiveScheduler implements HostScheduler {
             if (output != null && !cache.wasSent(output, block.firstPartition())) {
                 inventory.served(output, block.sizeBytes());
                 predictor.sentEarlier(output, block);
-                readAhead.sentEarlier(output, block);
+                readAhead.sentEarlier(output, block, nowNanos);
             }
         }
     }

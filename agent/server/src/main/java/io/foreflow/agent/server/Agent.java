@@ -183,11 +183,12 @@ final class Agent {
             problems.watch("Executors' addresses are not learned", paths.pods()::problem);
         });
         problems.watch("A hook has stood aside", hooks::problem);
+        problems.watch("Fetches stay unmanaged", hooks::unmanagedProblem);
         problems.watch("The agent cannot read private shuffle files", fileAccess::problem);
         serviceLog.ifPresent(ServiceLog::follow);
         problems.watch("The service's log cannot be read", () -> serviceLog.flatMap(ServiceLog::problem));
         relay.follow(config, cluster.first());
-        cluster.follow(network, this::follow, problems);
+        cluster.follow(network, control::guide, this::follow, problems);
         problems.watch(HostScheduler.FAILURE, session.guard()::problem);
         statusServer
                 .healthUnless(loop, this::problem)

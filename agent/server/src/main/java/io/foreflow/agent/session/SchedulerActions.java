@@ -1,6 +1,7 @@
 package io.foreflow.agent.session;
 
 import io.foreflow.agent.frameworks.files.IndexedOutput;
+import io.foreflow.agent.frameworks.files.Limit;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Load;
@@ -8,6 +9,7 @@ import io.foreflow.agent.scheduler.ReadOn;
 import io.foreflow.agent.server.Cache;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import java.util.Optional;
 
@@ -91,6 +93,11 @@ final class SchedulerActions implements HostScheduler.Actions {
         } else {
             timers.execute(() -> readOnEnded(run, -1));
         }
+    }
+
+    @Override
+    public void hasTooManyBlocks(Shuffle shuffle) {
+        session.adapter().reached(Shuffle.applicationOf(shuffle.name()), Limit.BLOCKS);
     }
 
     @Override

@@ -362,7 +362,9 @@ public final class BlockCache {
 
     /** Until they are next {@linkplain #setDone set}, these blocks are neither loaded nor dropped. */
     public void leaveAlone(LocalOutput output, int first, int end) {
-        Blocks.of(output).left.set(first, end);
+        if (output.shuffle.hasBook) {
+            Blocks.of(output).left.set(first, end);
+        }
     }
 
     /** Whether these blocks are still to be read. */
@@ -411,6 +413,7 @@ public final class BlockCache {
 
     /** Gives up all of a file that no fetch has asked for, unless its shuffle is being read again by then. */
     public void forget(LocalOutput output, long nowNanos) {
+        Blocks.forgetIfUnbooked(output);
         Blocks blocks = output.blocks;
         if (blocks == null || (blocks.held.isEmpty() && !drops.areDue(output))) {
             return;

@@ -31,6 +31,12 @@ public final class Blocks {
         return output.blocks;
     }
 
+    static void forgetIfUnbooked(LocalOutput output) {
+        if (!output.shuffle.hasBook && output.blocks != null && output.blocks.held.isEmpty()) {
+            output.blocks = null;
+        }
+    }
+
     static boolean isLeft(LocalOutput output, int partition) {
         Blocks blocks = output.blocks;
         return blocks != null

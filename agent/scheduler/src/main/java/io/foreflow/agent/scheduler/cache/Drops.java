@@ -78,6 +78,7 @@ public final class Drops {
         int first = undropped.nextSetBit(0);
         if (first < 0) {
             withUndropped.remove(output);
+            Blocks.forgetIfUnbooked(output);
         } else {
             drop(output, first, Math.min(first + Runs.BLOCKS_MAX, undropped.nextClearBit(first)));
         }
@@ -108,6 +109,7 @@ public final class Drops {
             from = blocks.held.nextClearBit(to);
         }
         blocks.undropped.clear(first, end);
+        Blocks.forgetIfUnbooked(output);
     }
 
     private boolean isUnused(LocalOutput output, int partition) {

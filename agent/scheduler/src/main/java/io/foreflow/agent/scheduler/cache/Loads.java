@@ -80,6 +80,7 @@ public final class Loads {
         boolean wasInFlight = inFlight.keySet().remove(read);
         if (wasInFlight) {
             read.output.shuffle.diskBytes -= outcome == Load.Outcome.FROM_DISK ? 0 : read.sizeBytes;
+            read.output.shuffle.neededDisk = outcome == Load.Outcome.FROM_DISK;
             gates.touch(read.output.disk).loadEnded(read, outcome, nowNanos);
             if (outcome == Load.Outcome.FAILED) {
                 read.output.hasFailedLately = true;
@@ -124,6 +125,9 @@ public final class Loads {
      * is overdue has lent its load a negative rank.
      */
     private long delayNanos(DiskStream read) {
+        if (!read.output.shuffle.neededDisk) {
+            return DiskOrder.SEEMS_CACHED;
+        }
         return read.rank < 0 ? 0 : DiskOrder.delayNanos(read.output.shuffle.diskBytes) / 2;
     }
 

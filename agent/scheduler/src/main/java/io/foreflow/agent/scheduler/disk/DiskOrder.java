@@ -4,6 +4,7 @@ import io.foreflow.agent.scheduler.Load;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one order in which a device reads tables, shuffles and spills. Nothing overtakes what the kernel has been given, and a
@@ -11,6 +12,9 @@ import java.util.function.LongSupplier;
  * last with no seek, unless a smaller job has come. journal/one-order.md has what each rule gains.
  */
 public final class DiskOrder {
+    /** The delay of a transfer that is not expected to need the disk. It goes before all others, and waits for no {@link Pauses}. */
+    public static final long SEEMS_CACHED = -1;
+
     /** About what a spinning disk could read in the time of one seek. */
     private static final long SEEK_BYTES = 1 << 20;
 
@@ -27,8 +31,10 @@ public final class DiskOrder {
     private static final long SHARED_NANOS = 10_000_000_000L;
 
     private final KernelQueue kernel;
-    private final NavigableSet<Transfer> waiting = new TreeSet<>((one, other) ->
-            Long.signum(one.dueNanos != other.dueNanos ? one.dueNanos - other.dueNanos : one.serial - other.serial));
+    private final Pauses pauses;
+    private final NavigableSet<Transfer> waiting = new TreeSet<>((one, other) -> one.seemsCached != other.seemsCached
+            ? Boolean.compare(other.seemsCached, one.seemsCached)
+            : Long.signum(one.dueNanos != other.dueNanos ? one.dueNanos - other.dueNanos : one.serial - other.serial));
 
     private long queuedBytes;
     private long busyNanos;
@@ -37,9 +43,14 @@ public final class DiskOrder {
     private boolean isShared;
     private long sharedNanos;
 
-    /** @param deviceBytes how much the device has ever moved, for any program */
     public DiskOrder(LongSupplier deviceBytes) {
+        this(deviceBytes, null);
+    }
+
+    /** @param deviceBytes how much the device has ever moved, for any program */
+    public DiskOrder(LongSupplier deviceBytes, Pauses.@Nullable Watch watch) {
         kernel = new KernelQueue(SEEK_BYTES, deviceBytes);
+        pauses = new Pauses(watch, kernel, this::beginSlices);
     }
 
     /** For how long others may overtake a transfer whose job asks so much of the disk. */
@@ -60,6 +71,7 @@ public final class DiskOrder {
 
     public void add(Transfer transfer, long delayNanos, long nowNanos) {
         transfer.dueNanos = nowNanos + delayNanos;
+        transfer.seemsCached = delayNanos == SEEMS_CACHED;
         transfer.serial = ++serials;
         waiting.add(transfer);
         beginSlices(nowNanos);
@@ -69,7 +81,21 @@ public final class DiskOrder {
         waiting.remove(transfer);
     }
 
+    public void sliceEnded(Transfer transfer, long bytes, Load.Outcome outcome, long nowNanos) {
+        if (transfer.seemsCached) {
+            free(bytes, outcome, nowNanos);
+        } else {
+            sliceEnded(bytes, outcome, nowNanos);
+        }
+    }
+
+    /** For a transfer that did not seem cached. */
     public void sliceEnded(long bytes, Load.Outcome outcome, long nowNanos) {
+        pauses.sliceEnded(bytes, outcome, nowNanos);
+        free(bytes, outcome, nowNanos);
+    }
+
+    private void free(long bytes, Load.Outcome outcome, long nowNanos) {
         queuedBytes -= Math.max(SEEK_BYTES, bytes);
         busyNanos += outcome == Load.Outcome.FROM_DISK ? nowNanos - busySinceNanos : 0;
         busySinceNanos = nowNanos;
@@ -87,11 +113,16 @@ public final class DiskOrder {
         long sliceSeeks = (long) (SLICE_SECONDS * kernel.bytesPerSecond()) / SEEK_BYTES;
         long sliceBytes = Math.max(1, Math.min(SLICE_SEEKS_MAX, sliceSeeks)) * SEEK_BYTES;
         while (!waiting.isEmpty()
+                && (pauses.isAgentsTurn() || waiting.first().seemsCached)
                 && (!isShared || queuedBytes + sliceBytes / 2 <= waiting.first().slicesAtOnce() * sliceBytes)) {
             Transfer transfer = waiting.first();
             kernel.begun(nowNanos);
             busySinceNanos = queuedBytes == 0 ? nowNanos : busySinceNanos;
-            queuedBytes += Math.max(SEEK_BYTES, transfer.beginSlice(isShared ? sliceBytes : Long.MAX_VALUE));
+            long bytes = transfer.beginSlice(isShared ? sliceBytes : Long.MAX_VALUE);
+            if (!transfer.seemsCached) {
+                pauses.sliceBegun(bytes, nowNanos);
+            }
+            queuedBytes += Math.max(SEEK_BYTES, bytes);
             if (!transfer.hasMore()) {
                 remove(transfer);
             }

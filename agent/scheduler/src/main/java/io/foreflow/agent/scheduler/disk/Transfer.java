@@ -4,6 +4,7 @@ package io.foreflow.agent.scheduler.disk;
 public abstract class Transfer {
     long dueNanos;
     long serial;
+    boolean seemsCached;
 
     /** Begins to read about so many more bytes, and returns how many. {@link DiskOrder#sliceEnded} must follow, later. */
     protected abstract long beginSlice(long bytes);

@@ -288,7 +288,9 @@ public final class Fetches {
             gates.touch(read.output.disk).run(read, nowNanos);
             markDone(read);
         } else {
-            read.wasReadAhead = read.window == null;
+            // While all seems cached, a block that nobody has loaded is a hit too.
+            read.wasReadAhead = read.window == null
+                    && cache.stateOf(read.output, read.firstPartition, read.endPartition) == BlockCache.State.LOADED;
             cache.refresh(read.output, read.firstPartition, nowNanos);
             steerer.sendingFromCache(read);
         }

@@ -2,9 +2,9 @@ package io.foreflow.agent.scheduler.inventory;
 
 import io.foreflow.agent.scheduler.fetch.Read;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -14,36 +14,29 @@ final class AskedBlocks {
     /** The fetches that cover each partition from a key up to the next key. */
     private final NavigableMap<Integer, Set<Read>> stretches = new TreeMap<>();
 
-    private final BitSet partitions = new BitSet(0);
-
     void add(Read read) {
-        partitions.set(read.firstPartition, read.endPartition);
         cutAt(read.firstPartition);
         cutAt(read.endPartition);
         stretches.subMap(read.firstPartition, read.endPartition).values().forEach(reads -> reads.add(read));
     }
 
     void remove(Read read) {
-        stretches.subMap(read.firstPartition, read.endPartition).forEach((first, reads) -> {
-            reads.remove(read);
-            if (reads.isEmpty()) {
-                partitions.clear(first, stretches.higherKey(first));
-            }
-        });
+        stretches.subMap(read.firstPartition, read.endPartition).values().forEach(reads -> reads.remove(read));
         joinAt(read.endPartition);
         joinAt(read.firstPartition);
     }
 
     boolean includes(int partition) {
-        return partitions.get(partition);
+        return !at(partition).isEmpty();
     }
 
     int next(int from) {
-        return partitions.nextSetBit(from);
+        // Neighbouring stretches differ, so one with no fetch is followed by one with some.
+        return includes(from) ? from : Objects.requireNonNullElse(stretches.higherKey(from), LocalOutput.NONE);
     }
 
     boolean isEmpty() {
-        return partitions.isEmpty();
+        return stretches.isEmpty();
     }
 
     /** Visits the fetches that cover any of these partitions, some perhaps more than once. */

@@ -75,12 +75,14 @@ public final class LocalOutput {
             asked = new AskedBlocks();
         }
         asked.add(read);
+        shuffle.openFetches++;
         shuffle.askedInLatterHalf += read.endPartition > file.partitions() / 2 ? 1 : 0;
     }
 
     public void answered(Read read) {
         if (asked != null) {
             asked.remove(read);
+            shuffle.openFetches--;
             asked = asked.isEmpty() ? null : asked;
             shuffle.askedInLatterHalf -= read.endPartition > file.partitions() / 2 ? 1 : 0;
         }
@@ -127,7 +129,14 @@ public final class LocalOutput {
         return sequence;
     }
 
+    public void forgetFetched() {
+        fetched = null;
+    }
+
     public void markFetched(int firstPartition, int endPartition) {
+        if (!shuffle.hasBook) {
+            return;
+        }
         if (fetched == null || fetchedInRead != shuffle.earlierReads) {
             fetched = new BitSet();
             fetchedInRead = shuffle.earlierReads;

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This host's part of one shuffle. */
 public final class LocalShuffle {
+    private static final int UNCLAIMED_SECONDS_MAX = 10;
+
     public final Shuffle id;
 
     /** In the order of their maps, in which a task reads its own host's files. Only {@link Chores} may walk them. */
@@ -55,6 +57,11 @@ public final class LocalShuffle {
     public long remainingBytes;
     public long sizeBytes;
     public long blocks;
+    public int openFetches;
+
+    // Only BookSpace changes these.
+    public boolean hasBook = true;
+    long usedNanos;
     /** No partition of any output here is larger. */
     public long partitionMaxBytes;
     /** What the planner last heard of {@link #remainingBytes}. */
@@ -66,10 +73,10 @@ public final class LocalShuffle {
 
     // What reading ahead knows.
     /** The partitions whose reducers have started. */
-    public final BitSet seen = new BitSet(0);
+    public BitSet seen = new BitSet(0);
 
     /** Those of which a block was sent before this agent came. */
-    public final BitSet sentEarlier = new BitSet(0);
+    public BitSet sentEarlier = new BitSet(0);
 
     public Launches launches = new Launches(seen, sentEarlier, 0);
     /** It is being read ahead. */
@@ -78,6 +85,9 @@ public final class LocalShuffle {
     public long activeNanos;
     /** What has been asked of the disks for it, less what turned out to be cached. */
     public long diskBytes;
+
+    /** Its last load did. */
+    public boolean neededDisk;
 
     public long heldBytes;
 
@@ -100,6 +110,9 @@ public final class LocalShuffle {
     public @Nullable Gangs gangs;
     /** What has been fetched of it from the cache. */
     public long hitBytes;
+
+    /** For about how long blocks have been held for its running reducers, of which none has come. */
+    public int unclaimedSeconds;
     /** How many requests in a row were for blocks that had been served, and the partition of the first. */
     public int repeats;
 
@@ -136,6 +149,26 @@ public final class LocalShuffle {
         outputs.remove(output);
         sizeBytes -= output.file.sizeBytes(0, output.file.partitions());
         blocks -= output.file.partitions();
+    }
+
+    /** Sets that are cleared keep their memory, so these are replaced. */
+    void forgetReducers() {
+        seen = new BitSet(0);
+        sentEarlier = new BitSet(0);
+        launches = new Launches(seen, sentEarlier, 0);
+        gangs = null;
+        reducers.clear();
+        split.clear();
+        split.trim();
+        logged.clear();
+        logged.trim();
+        contradictions.clear();
+        contradictions.trim();
+    }
+
+    /** Whether blocks that no fetch has asked for are worth reading. A join's reducers may take 8 s to come to its second shuffle. */
+    public boolean isWorthGuessing() {
+        return live && unclaimedSeconds < UNCLAIMED_SECONDS_MAX;
     }
 
     public int partitions() {

@@ -278,6 +278,7 @@ public final class Predictor {
 
     private boolean isWorthPredicting(LocalShuffle shuffle, int first, int end) {
         return announce == Announce.PREDICTIONS
+                && shuffle.hasBook
                 && first >= 0
                 && (double) shuffle.partitionMaxBytes * (end - first) >= largeBytes;
     }

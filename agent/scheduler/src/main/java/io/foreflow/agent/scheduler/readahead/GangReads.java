@@ -375,7 +375,7 @@ public final class GangReads implements ReadPolicy {
     /** The first of these blocks that a running reducer lacks, or else -1. */
     private int firstLacking(LocalOutput output, int first, int end) {
         LocalShuffle shuffle = output.shuffle;
-        int partition = !output.isLoadable() || !shuffle.live ? -1 : shuffle.seen.nextSetBit(first);
+        int partition = !output.isLoadable() || !shuffle.isWorthGuessing() ? -1 : shuffle.seen.nextSetBit(first);
         while (partition >= 0 && partition < end && !cache.lacks(output, partition)) {
             cache.budget.spend(1);
             partition = shuffle.seen.nextSetBit(cache.skipHeldAndDone(output, partition + 1));

@@ -91,6 +91,10 @@ public final class LocalReducers implements ReadPolicy {
                 Kind.END_TASK, shuffle, task, task.overOutputs((output, nowNanos) -> cache.served(output, first, end)));
     }
 
+    boolean read(LocalShuffle shuffle) {
+        return waitedNanos.containsKey(shuffle);
+    }
+
     void forget(LocalShuffle shuffle) {
         waitedNanos.remove(shuffle);
     }

@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler.readahead;
 
+import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.scheduler.budget.Chore;
 import io.foreflow.agent.scheduler.budget.Chores.Kind;
@@ -7,6 +8,7 @@ import io.foreflow.agent.scheduler.cache.BlockCache;
 import io.foreflow.agent.scheduler.cache.Evictions;
 import io.foreflow.agent.scheduler.fetch.Read;
 import io.foreflow.agent.scheduler.gate.Gates;
+import io.foreflow.agent.scheduler.inventory.BookSpace;
 import io.foreflow.agent.scheduler.inventory.Inventory;
 import io.foreflow.agent.scheduler.inventory.Launches;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
@@ -33,12 +35,10 @@ public final class ReadAhead {
     /** With memory for fewer seeks' worth of bytes, runs are too short to pay. */
     private static final int MEMORY_SEEKS_MIN = 4;
 
-    /** Of one shuffle on this host. The cache's book takes up to six bits for each, so this many take 48 MB of heap. */
-    private static final long BLOCKS_MAX = 64_000_000;
-
     private final BlockCache cache;
     private final Inventory inventory;
     private final Gates gates;
+    private final BookSpace books;
     private final Runs runs;
     private final SpareRuns spareRuns;
     public final boolean enabled;
@@ -54,10 +54,17 @@ public final class ReadAhead {
     /** The shuffles that are being read ahead. */
     private final ReferenceLinkedOpenHashSet<LocalShuffle> followed = new ReferenceLinkedOpenHashSet<>();
 
-    public ReadAhead(SchedulerSettings settings, BlockCache cache, Inventory inventory, Guide guide, Gates gates) {
+    public ReadAhead(
+            SchedulerSettings settings,
+            HostScheduler.Actions actions,
+            BlockCache cache,
+            Inventory inventory,
+            Guide guide,
+            Gates gates) {
         this.cache = cache;
         this.inventory = inventory;
         this.gates = gates;
+        books = new BookSpace(this::forgetMarks, shuffle -> actions.hasTooManyBlocks(shuffle.id));
         enabled = settings.readAhead();
         toldLimit = settings.streamsPerDisk().isPresent();
         memoryMinBytes = MEMORY_SEEKS_MIN * settings.largeFetch().bytes();
@@ -113,7 +120,7 @@ public final class ReadAhead {
 
     public void outputWritten(LocalOutput output, long nowNanos) {
         LocalShuffle shuffle = output.shuffle;
-        if (leavesAlone(shuffle)) {
+        if (leavesAlone(shuffle, nowNanos)) {
             return;
         }
         if (followed.contains(shuffle)) {
@@ -126,7 +133,7 @@ public final class ReadAhead {
             }
         } else if (output.file.isFetchedThroughAgent() && !output.file.isOlderThanWatch()) {
             follow(shuffle, nowNanos);
-            if (enabled && shuffle.seen.isEmpty()) {
+            if (shuffle.seen.isEmpty()) {
                 cache.heads.written(output);
             }
         }
@@ -137,6 +144,7 @@ public final class ReadAhead {
         cache.forget(output, nowNanos);
         if (output.shuffle.outputs.isEmpty()) {
             unfollow(output.shuffle);
+            books.remove(output.shuffle);
         }
     }
 
@@ -144,10 +152,11 @@ public final class ReadAhead {
     public void reducerSeen(LocalShuffle shuffle, int first, int end, boolean readsFilesItself, long nowNanos) {
         boolean ours =
                 followed.contains(shuffle) || shuffle.outputs.first().file.isFetchedThroughAgent();
-        if (enabled && ours && !leavesAlone(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
+        if (!leavesAlone(shuffle, nowNanos) && ours && first >= 0 && first < end && end <= shuffle.partitions()) {
             see(shuffle, first, end, nowNanos);
             // No request will show when such a reducer has had its blocks.
             if (readsFilesItself) {
+                claimed(shuffle);
                 localReducers.started(shuffle, first, end, nowNanos);
             }
         }
@@ -174,7 +183,7 @@ public final class ReadAhead {
     }
 
     public void requested(LocalOutput output, Block block, long nowNanos) {
-        if (!enabled || output.removed || leavesAlone(output.shuffle)) {
+        if (output.removed || leavesAlone(output.shuffle, nowNanos)) {
             return;
         }
         int first = block.firstPartition();
@@ -183,14 +192,15 @@ public final class ReadAhead {
             startOver(output.shuffle);
         }
         cache.setDone(output, first, end, false);
+        claimed(output.shuffle);
         see(output.shuffle, first, end, nowNanos);
         // Its gang may have been read without it, or its block given up since.
         gangs.want(output, first, end, nowNanos);
     }
 
     /** Its reducer is not marked as started, since it may have ended. One that still runs shows itself again. */
-    public void sentEarlier(LocalOutput output, Block block) {
-        if (enabled && !leavesAlone(output.shuffle)) {
+    public void sentEarlier(LocalOutput output, Block block, long nowNanos) {
+        if (!leavesAlone(output.shuffle, nowNanos)) {
             output.shuffle.sentEarlier.set(block.firstPartition(), block.endPartition());
             cache.sent(output, block.firstPartition(), block.endPartition());
         }
@@ -215,6 +225,12 @@ public final class ReadAhead {
             shuffle.launches.age();
         }
         spareRuns.sweep(shuffle, nowNanos);
+        if (shuffle.heldBytes > shuffle.earlyBytes && shuffle.openFetches == 0 && !localReducers.read(shuffle)) {
+            shuffle.unclaimedSeconds++;
+        }
+        if (!shuffle.isWorthGuessing()) {
+            workAhead.forget(shuffle);
+        }
         if (nowNanos - shuffle.activeNanos > (shuffle.seen.isEmpty() ? UNREAD_IDLE_NANOS : IDLE_NANOS)) {
             unfollow(shuffle);
         }
@@ -272,20 +288,39 @@ public final class ReadAhead {
 
     private void follow(LocalShuffle shuffle, long nowNanos) {
         shuffle.activeNanos = nowNanos;
-        if (enabled && followed.add(shuffle)) {
+        if (followed.add(shuffle)) {
+            shuffle.unclaimedSeconds = 0;
             inventory.setLive(shuffle, true);
             workAheadOn(shuffle);
         }
     }
 
     /** Returns whether the shuffle is not to be read ahead, and stops if it was. */
-    private boolean leavesAlone(LocalShuffle shuffle) {
-        boolean isLeft = shuffle.blocks > BLOCKS_MAX
+    private boolean leavesAlone(LocalShuffle shuffle, long nowNanos) {
+        boolean isLeft = !books.use(shuffle, nowNanos)
+                || !enabled
                 || (!shuffle.outputs.isEmpty() && shuffle.outputs.first().file.isReadFromCopies());
         if (isLeft && followed.contains(shuffle)) {
             unfollow(shuffle);
         }
         return isLeft;
+    }
+
+    private void forgetMarks(LocalShuffle shuffle) {
+        unfollow(shuffle);
+        cache.unseeAll(shuffle);
+        cache.chores.forEachOutput(Kind.FORGET_FETCHED, shuffle, shuffle, (output, nowNanos) -> output.forgetFetched());
+    }
+
+    /** A reducer has come for some of it. */
+    private void claimed(LocalShuffle shuffle) {
+        boolean hadStopped = shuffle.live && !shuffle.isWorthGuessing();
+        shuffle.unclaimedSeconds = 0;
+        if (hadStopped) {
+            cache.chores.forEachOutput(
+                    Kind.GUESS_AGAIN, shuffle, shuffle, (output, nowNanos) -> gangs.wantAllOf(output));
+            workAheadAfresh(shuffle);
+        }
     }
 
     private void unfollow(LocalShuffle shuffle) {
@@ -353,7 +388,8 @@ public final class ReadAhead {
 
     /** What maps write next would push an earlier load out of the page cache. */
     private void workAheadOn(LocalOutput output) {
-        if (output.shuffle.live && (output.file.hasSlowStartingReducers() || output.shuffle.launches.areUnderWay())) {
+        if (output.shuffle.isWorthGuessing()
+                && (output.file.hasSlowStartingReducers() || output.shuffle.launches.areUnderWay())) {
             workAhead.want(output);
         }
     }

@@ -37,6 +37,14 @@ class AllCachedTest {
     }
 
     @Test
+    void aBlockThatOnlySeemsCachedWasNotReadAhead() {
+        Fetch fetch = host.request(files.get(7), 50);
+
+        assertThat(host.released).contains(fetch);
+        assertThat(fetch.wasReadAhead()).isFalse();
+    }
+
+    @Test
     void blocksThatHavePassedAreNotReadAheadOnceAProbeHasMissed() {
         letPass(files, 0);
         files.forEach(file -> host.scheduler.passed(new Block(file, 0, 1), 100_000, host.nowNanos));

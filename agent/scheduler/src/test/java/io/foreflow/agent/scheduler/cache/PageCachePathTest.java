@@ -400,6 +400,22 @@ class PageCachePathTest {
     }
 
     @Test
+    void readingAheadStopsWhileNoReducerComesForItAndGoesOnWhenOneDoes() {
+        host.memoryBytes = 12_000 * MB;
+        List<MapOutput> outputs = IntStream.range(0, 60)
+                .mapToObj(map -> host.write(0, 0, 200, at -> 500_000))
+                .toList();
+        host.launch(outputs.get(0), 0, 200);
+        host.run(45);
+        assertThat(host.scheduler.cacheCounts().readBytes()).isLessThan(2000 * MB);
+
+        host.new Reader(FAST).ask(outputs.get(0), 0);
+        host.run(8);
+
+        assertThat(host.scheduler.cacheCounts().readBytes()).isGreaterThan(2500 * MB);
+    }
+
+    @Test
     void aFileWhoseLoadHasFailedIsReadAheadOnceItCanBe() {
         MapOutput output = host.write(0, 0, 200, at -> 50_000);
         host.unloadable.add(output);

@@ -53,14 +53,31 @@ record Device(long pieceBytes, @Nullable Path stat) {
 
     /** How much it has ever read and written, or 0 if that is not known. This never waits for the disk. */
     long movedBytes() {
-        if (stat == null) {
-            return 0;
-        }
+        return read("stat")
+                .map(DeviceCounts::parse)
+                .map(counts -> counts.readBytes() + counts.writtenBytes())
+                .orElse(0L);
+    }
+
+    long readBytes() {
+        return read("stat")
+                .map(DeviceCounts::parse)
+                .map(DeviceCounts::readBytes)
+                .orElse(0L);
+    }
+
+    /** Whether it has a read of any program's in flight. */
+    boolean isReading() {
+        return read("inflight")
+                .filter(readsAndWrites -> !readsAndWrites.strip().startsWith("0"))
+                .isPresent();
+    }
+
+    private Optional<String> read(String counter) {
         try {
-            DeviceCounts counts = DeviceCounts.parse(Files.readString(stat));
-            return counts.readBytes() + counts.writtenBytes();
+            return stat == null ? Optional.empty() : Optional.of(Files.readString(stat.resolveSibling(counter)));
         } catch (IOException unplugged) {
-            return 0;
+            return Optional.empty();
         }
     }
 

@@ -2,6 +2,7 @@ package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
+import io.foreflow.agent.scheduler.disk.Pauses;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the tables and the shuffles of one device share: one order of reads, and one line of writes. */
 final class Drive {
@@ -25,8 +27,12 @@ final class Drive {
     private final ThreadPoolExecutor waiter = threads("await-flush", 1, Integer.MAX_VALUE);
 
     Drive(Device device) {
+        this(device, null);
+    }
+
+    Drive(Device device, Pauses.@Nullable Watch watch) {
         this.device = device;
-        order = new DiskOrder(device::movedBytes);
+        order = new DiskOrder(device::movedBytes, watch);
     }
 
     /**

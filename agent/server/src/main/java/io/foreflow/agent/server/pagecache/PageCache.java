@@ -155,7 +155,7 @@ public final class PageCache implements Cache {
     }
 
     private Drive driveOf(Device device) {
-        return drives.computeIfAbsent(device, Drive::new);
+        return drives.computeIfAbsent(device, key -> new Drive(key, new DeviceWatch(key, timers)));
     }
 
     /** Safe from any thread. A merge cannot be held, so its runs are due at once. */

@@ -50,7 +50,7 @@ final class SlicedLoad extends Transfer {
     private void sliceEnded(long sizeBytes, long readBytes) {
         hasFailed |= readBytes < 0;
         diskBytes += readBytes;
-        order.sliceEnded(sizeBytes, Outcome.of(readBytes, sizeBytes), timers.nanoTime());
+        order.sliceEnded(this, sizeBytes, Outcome.of(readBytes, sizeBytes), timers.nanoTime());
         if (--slices == 0 && !hasMore()) {
             ended.complete(hasFailed ? -1 : diskBytes);
         }

@@ -28,7 +28,7 @@ public final class OrderedDisks {
         this.cache = cache;
         this.memory = memory;
         IntStream.range(0, disks).forEach(disk -> {
-            orders.add(new DiskOrder(() -> deviceBytes.applyAsLong(disk)));
+            orders.add(new DiskOrder(() -> deviceBytes.applyAsLong(disk), cache.queueOf(disk)));
             scans.add(new DiskScans(memory, STEP_BYTES, orders.get(disk)));
         });
     }
@@ -71,7 +71,7 @@ public final class OrderedDisks {
                 endedBytes += bytes;
                 diskBytes += outcome == Outcome.FROM_DISK ? bytes : 0;
                 hasFailed |= outcome == Outcome.FAILED;
-                orders.get(file.disk).sliceEnded(bytes, outcome, cache.clock.nowNanos());
+                orders.get(file.disk).sliceEnded(this, bytes, outcome, cache.clock.nowNanos());
                 if (endedBytes == end - start) {
                     ended.accept(PageCache.outcomeOf(hasFailed ? -1 : diskBytes, endedBytes));
                 }

@@ -199,6 +199,10 @@ public final class PageCache {
         });
     }
 
+    DeviceQueue queueOf(int disk) {
+        return queues[disk];
+    }
+
     SimulatedDisk diskOf(CachedFile file) {
         return queues[file.disk].disk;
     }
@@ -302,7 +306,7 @@ public final class PageCache {
         file.add(extent);
         queuedBytes += extent.sizeBytes();
         request.waiters.add(() -> arrived(extent));
-        queues[file.disk].add(request);
+        queues[file.disk].addRead(request);
         List<FileSender> overtaken = new ArrayList<>(0);
         diskOf(file).forEachFlow(flow -> {
             if (flow.listener() instanceof FileSender sender && sender.isWithin(file, request.start, request.end)) {

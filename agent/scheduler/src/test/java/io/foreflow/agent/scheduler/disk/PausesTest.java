@@ -1,0 +1,147 @@
+package io.foreflow.agent.scheduler.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.scheduler.Load.Outcome;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The agent keeps a second's runs wanted of a disk of 50 MB/s, which serves its reads in order. */
+class PausesTest implements Pauses.Watch {
+    private static final long MB = 1_000_000;
+    private static final long SECOND = 1_000_000_000;
+
+    private record Event(long nanos, Runnable action) {}
+
+    private final Queue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::nanos));
+    private final DiskOrder order = new DiskOrder(this::readBytes, this);
+    private long nowNanos;
+    private long freeNanos;
+    private long readBytes;
+    private long ownBytes;
+
+    private final class Run extends Transfer {
+        boolean isBegun;
+        boolean isEnded;
+
+        @Override
+        protected long beginSlice(long bytes) {
+            isBegun = true;
+            read(5 * MB, 0, () -> {
+                ownBytes += 5 * MB;
+                isEnded = true;
+                order.sliceEnded(this, 5 * MB, Outcome.FROM_DISK, nowNanos);
+                order.add(new Run(), 2 * SECOND, nowNanos);
+            });
+            return 5 * MB;
+        }
+
+        @Override
+        protected boolean hasMore() {
+            return !isBegun;
+        }
+    }
+
+    @BeforeEach
+    void fillTheQueue() {
+        for (int run = 0; run < 10; run++) {
+            order.add(new Run(), 0, nowNanos);
+        }
+        pass(5);
+        ownBytes = readBytes = 0;
+    }
+
+    @Test
+    void aDiskThatNobodyElseReadsKeepsItsRate() {
+        pass(20);
+
+        assertThat(ownBytes).isGreaterThanOrEqualTo(990 * MB);
+    }
+
+    @Test
+    void aReaderOfOneShortPieceAfterAnotherGetsHalfOfTheDisk() {
+        readForEver(128_000, 0);
+        pass(20);
+
+        assertThat(readBytes - ownBytes).isBetween(450 * MB, 550 * MB);
+    }
+
+    @Test
+    void oneThatOnlySeeksGetsATenth() {
+        readForEver(4000, SECOND / 100);
+        pass(20);
+
+        assertThat((readBytes - ownBytes) / 4000).isBetween(150L, 250L);
+    }
+
+    @Test
+    void aSmallJobsTableWaitsForAFractionOfASecondWhereverTheTurnIs() {
+        for (int second = 0; second < 8; second++) {
+            order.tableWanted(nowNanos);
+            pass(1);
+            Run small = new Run();
+            order.add(small, 0, nowNanos);
+            long askedNanos = nowNanos;
+            while (!small.isEnded) {
+                step();
+            }
+
+            assertThat(nowNanos - askedNanos).isLessThan(SECOND / 2);
+        }
+    }
+
+    @Test
+    void whatSeemsCachedWaitsForNoPause() {
+        readForEver(128_000, 0);
+        for (int second = 0; second < 4; second++) {
+            pass(1);
+            Run cached = new Run();
+            order.add(cached, DiskOrder.SEEMS_CACHED, nowNanos);
+
+            assertThat(cached.isBegun).isTrue();
+        }
+    }
+
+    private void readForEver(long bytes, long seekNanos) {
+        read(bytes, seekNanos, () -> readForEver(bytes, seekNanos));
+    }
+
+    private void read(long bytes, long seekNanos, Runnable ended) {
+        freeNanos = Math.max(freeNanos, nowNanos) + seekNanos + bytes * SECOND / (50 * MB);
+        events.add(new Event(freeNanos, () -> {
+            readBytes += bytes;
+            ended.run();
+        }));
+    }
+
+    private void pass(int seconds) {
+        long endNanos = nowNanos + seconds * SECOND;
+        while (events.element().nanos <= endNanos) {
+            step();
+        }
+    }
+
+    private void step() {
+        nowNanos = events.element().nanos;
+        events.remove().action.run();
+    }
+
+    @Override
+    public long readBytes() {
+        return readBytes;
+    }
+
+    @Override
+    public boolean isReading() {
+        return freeNanos > nowNanos;
+    }
+
+    @Override
+    public void after(long nanos, LongConsumer look) {
+        events.add(new Event(nowNanos + nanos, () -> look.accept(nowNanos)));
+    }
+}

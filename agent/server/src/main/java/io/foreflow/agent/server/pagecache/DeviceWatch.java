@@ -1,0 +1,23 @@
+package io.foreflow.agent.server.pagecache;
+
+import io.foreflow.agent.scheduler.disk.Pauses;
+import io.foreflow.agent.session.Timers;
+import java.util.function.LongConsumer;
+
+/** Shows a device's counters to the event loop while the agent leaves it to others. They never wait for the disk. */
+record DeviceWatch(Device device, Timers timers) implements Pauses.Watch {
+    @Override
+    public long readBytes() {
+        return device.readBytes();
+    }
+
+    @Override
+    public boolean isReading() {
+        return device.isReading();
+    }
+
+    @Override
+    public void after(long nanos, LongConsumer look) {
+        timers.after(nanos, () -> look.accept(timers.nanoTime()));
+    }
+}
