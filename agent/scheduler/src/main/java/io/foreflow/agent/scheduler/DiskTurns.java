@@ -116,7 +116,7 @@ final class DiskTurns implements DiskGate.Valve {
         }
 
         Block range = propose(gate, waiter, nowNanos);
-        if (range != null) {
+        if (range != null && !mustYield(gate, range, waiter)) {
             load(range, waiter, nowNanos);
         } else if (!beginBlocked(gate, waiter, nowNanos) && (waiter == null || !loadAsked(waiter, nowNanos))) {
             return false;
@@ -142,7 +142,13 @@ final class DiskTurns implements DiskGate.Valve {
     /** Begins a long block that waits for its connection, if it is more urgent than the waiter. */
     private boolean beginBlocked(DiskGate gate, @Nullable Read waiter, long nowNanos) {
         Read blocked = readAhead.queued.longBefore(gate.disk, DiskGate.urgencyOf(waiter), gate.isTight);
-        return blocked != null && fetches.beginLong(blocked, nowNanos);
+        return blocked != null && !gate.mustYield(blocked.tier()) && fetches.beginLong(blocked, nowNanos);
+    }
+
+    /** A fetch that has the turn lends it to its own tier. */
+    private boolean mustYield(DiskGate gate, Block range, @Nullable Read waiter) {
+        long tier = guide.tierOf(Objects.requireNonNull(inventory.find(range.output())).shuffle);
+        return gate.mustYield(tier) && (waiter == null || waiter.tier() < tier);
     }
 
     private @Nullable Block propose(DiskGate gate, @Nullable Read next, long nowNanos) {
@@ -180,6 +186,7 @@ final class DiskTurns implements DiskGate.Valve {
             if (range == null
                     || output == null
                     || !inventory.isReadByTasks(output.file)
+                    || mustYield(gate, range, null)
                     || queuedSeeks * GATHER_NANOS_PER_SEEK > nowNanos - output.shuffle.launches.begunNanos) {
                 return;
             }
@@ -211,6 +218,7 @@ final class DiskTurns implements DiskGate.Valve {
             gates.of(output.disk).queue.keepAlives.readWith(Math.max(0, range.sizeBytes() - waiter.sizeBytes));
         }
         long rank = Math.min(guide.rankOf(output.shuffle, range.firstPartition()), DiskGate.urgencyOf(waiter));
+        gates.of(output.disk).firstTier.readFor(guide.tierOf(output.shuffle));
         loads.load(output, readAhead.notTooShort(output, range), rank, nowNanos);
     }
 }

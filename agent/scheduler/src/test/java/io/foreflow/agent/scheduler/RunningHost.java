@@ -201,6 +201,11 @@ public final class RunningHost extends CacheHost {
     public final PerDisk<Disk> disks = new PerDisk<>(disk -> new Disk());
     public final List<Reader> readers = new ArrayList<>();
 
+    /** Loads that cover one of these fail too, and are counted. */
+    public final List<Block> badBlocks = new ArrayList<>();
+
+    public int failedLoads;
+
     /** Their loads fail, and cost the disk nothing. */
     public final Set<MapOutput> unloadable = new LinkedHashSet<>();
 
@@ -300,7 +305,12 @@ public final class RunningHost extends CacheHost {
         assertThat(scheduler.cachedBytes()).as("memory").isLessThanOrEqualTo(Math.max(0, memoryBytes));
         Block range = load.range();
         assertThat(range.firstPartition()).isNotNegative().isLessThan(range.endPartition());
-        if (unloadable.contains(range.output())) {
+        if (unloadable.contains(range.output())
+                || badBlocks.stream()
+                        .anyMatch(bad -> bad.output() == range.output()
+                                && bad.firstPartition() >= range.firstPartition()
+                                && bad.firstPartition() < range.endPartition())) {
+            failedLoads++;
             failures.add(() -> scheduler.loadEnded(load, Load.Outcome.FAILED, nowNanos));
             return;
         }

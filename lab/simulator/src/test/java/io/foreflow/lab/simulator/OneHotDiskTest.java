@@ -35,7 +35,7 @@ class OneHotDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {24, 29, 32, 40})
+    @ValueSource(ints = {20, 24, 29, 32, 40})
     void noLaterFetchIsHeldForAMinute(int megabytes) {
         assertThat(holdsOfAMinute(megabytes)).isEmpty();
     }
@@ -44,6 +44,12 @@ class OneHotDiskTest {
     @ExpectedToFail(value = "later fetches wait behind that collapse", withExceptions = AssertionError.class)
     void norIsOneWithVeryLittleMemory() {
         assertThat(holdsOfAMinute(8)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "one later fetch waits just over a minute", withExceptions = AssertionError.class)
+    void norIsOneWithTwiceThat() {
+        assertThat(holdsOfAMinute(16)).isEmpty();
     }
 
     private static List<String> holdsOfAMinute(int megabytes) {
@@ -59,6 +65,13 @@ class OneHotDiskTest {
     }
 
     @Test
+    void hadoopsDiskKeepsMostOfItsRatePastItsLastLimit() {
+        RunReport report = play("hadoop", "racks: 4, hosts_per_rack: 4, reduce_slots: 24", 200, 60);
+
+        assertThat(report.makespanS()).isLessThan(1.25 * report.boundS());
+    }
+
+    @Test
     void urgentLongBlocksDoNotKeepOldOnesOffTheirConnectionForAMinute() {
         RunReport report = play("racks: 1, hosts_per_rack: 1, reduce_slots: 24, agent_memory: 700MB", 95, 13);
 
@@ -66,7 +79,11 @@ class OneHotDiskTest {
     }
 
     private static RunReport play(String cluster, int reducers, int gigabytes) {
-        String text = "cluster: {" + cluster
+        return play("spark", cluster, reducers, gigabytes);
+    }
+
+    private static RunReport play(String fetcher, String cluster, int reducers, int gigabytes) {
+        String text = "framework: {fetcher: " + fetcher + "}\ncluster: {" + cluster
                 + "}\njobs: [{name: hot, maps: 1, map_time: 100ms, reduce_time: 100ms, reducers: " + reducers
                 + ", shuffle: " + gigabytes + "GB}]";
         RunReport report =

@@ -76,7 +76,11 @@ public final class BlockCache {
         this.actions = actions;
         this.inventory = inventory;
         heads = new Heads(actions, this, inventory);
-        drops = new Drops(actions, chores, () -> inventory.liveBytes() <= capacityBytes());
+        drops = new Drops(actions, chores, () -> inventory.liveBytes() <= capacityBytes(), this::hasHostRoom);
+    }
+
+    private boolean hasHostRoom() {
+        return inventory.liveBytes() + heldBytes <= Heads.MEMORY_SHARE * actions.hostMemoryBytes();
     }
 
     /** What it may hold now. It can shrink to less than it holds. */
@@ -199,11 +203,12 @@ public final class BlockCache {
         return output.blocks != null && output.blocks.sent.get(partition);
     }
 
-    /** Whether the block is still to be fetched, and is not here. */
+    /** Whether the block is still to be fetched, is not here, and could be loaded. */
     public boolean lacks(LocalOutput output, int partition) {
         return !holds(output, partition)
                 && !isDone(output, partition)
                 && !Blocks.isLeft(output, partition)
+                && output.isLoadable(partition, partition + 1)
                 && output.sizeBytes(partition) > 0;
     }
 

@@ -29,14 +29,19 @@ public final class Drops {
     private final HostScheduler.Actions actions;
     private final Chores chores;
     private final BooleanSupplier allFits;
+    private final BooleanSupplier hasHostRoom;
     private final ReferenceLinkedOpenHashSet<LocalOutput> withUndropped = new ReferenceLinkedOpenHashSet<>();
     private long droppedNanos;
 
     /** Since the last batch. */
     private long servedBytes;
 
-    /** @param allFits whether the memory holds all of the shuffles that are being read */
-    Drops(HostScheduler.Actions actions, Chores chores, BooleanSupplier allFits) {
+    /**
+     * @param allFits whether the agent's memory holds all of the shuffles that are being read
+     * @param hasHostRoom whether the host's does, which is enough for pages that the agent has not read
+     */
+    Drops(HostScheduler.Actions actions, Chores chores, BooleanSupplier allFits, BooleanSupplier hasHostRoom) {
+        this.hasHostRoom = hasHostRoom;
         this.actions = actions;
         this.chores = chores;
         this.allFits = allFits;
@@ -99,7 +104,9 @@ public final class Drops {
                 from = Math.max(blocks.held.previousSetBit(from), blocks.done.previousClearBit(from - 1)) + 1;
             }
             // The page cache needs no telling while all fits, and a block that is read again then costs nothing.
-            if (!allFits.getAsBoolean() && !output.file.mayBeBroadcast()) {
+            if (!allFits.getAsBoolean()
+                    && (output.wasLoadedFromDisk || !hasHostRoom.getAsBoolean())
+                    && !output.file.mayBeBroadcast()) {
                 // A page on the border of two blocks would otherwise stay, and cut a later run into a read for each
                 // block.
                 actions.drop(new Block(

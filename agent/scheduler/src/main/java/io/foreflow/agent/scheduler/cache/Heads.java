@@ -18,7 +18,7 @@ import java.util.TreeSet;
  * would keep the newest files whole, and for the whole stage. journal/one-order.md has the figures.
  */
 public final class Heads {
-    private static final double MEMORY_SHARE = 0.85;
+    static final double MEMORY_SHARE = 0.85;
     /** Blocks that have been read ahead take up to this part of that from the heads. */
     private static final double HELD_SHARE = 0.6;
     /** While all shuffles take less than this part, nothing threatens them. */

@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 
 /** Puts reads into the kernel's queues, and tells the gates and the cache's book how each has ended. */
 public final class Loads {
-    private static final long RETRY_NANOS = 1_000_000_000;
 
     private final HostScheduler.Actions actions;
     private final BlockCache cache;
@@ -30,8 +29,7 @@ public final class Loads {
     /** When each is taken to have failed. */
     private final Reference2LongMap<DiskStream> inFlight = new Reference2LongLinkedOpenHashMap<>();
 
-    /** When each file that is left to its server for now may be tried again, soonest first. */
-    private final Reference2LongLinkedOpenHashMap<LocalOutput> retryNanos = new Reference2LongLinkedOpenHashMap<>();
+    private final FailedLoads failed = new FailedLoads();
 
     public long expired;
 
@@ -82,14 +80,14 @@ public final class Loads {
             read.output.shuffle.diskBytes -= outcome == Load.Outcome.FROM_DISK ? 0 : read.sizeBytes;
             read.output.shuffle.neededDisk = outcome == Load.Outcome.FROM_DISK;
             gates.touch(read.output.disk).loadEnded(read, outcome, nowNanos);
-            if (outcome == Load.Outcome.FAILED) {
-                read.output.hasFailedLately = true;
-                retryNanos.putAndMoveToLast(read.output, nowNanos + RETRY_NANOS);
-            }
+            read.output.wasLoadedFromDisk |= outcome != Load.Outcome.WAS_CACHED;
         }
         if (read instanceof CacheRead load) {
             book(load, outcome, nowNanos);
         } else if (wasInFlight && read instanceof ReadOn run) {
+            if (outcome == Load.Outcome.FAILED && run.read != null) {
+                failed.add(run.output, run.read.firstPartition, run.read.endPartition, nowNanos);
+            }
             run.onEnd.accept(outcome, nowNanos);
             if (run.read != null) {
                 wake.accept(run.read);
@@ -99,10 +97,7 @@ public final class Loads {
 
     /** Call it about once a second. */
     public void expire(long nowNanos) {
-        while (!retryNanos.isEmpty() && nowNanos - retryNanos.getLong(retryNanos.firstKey()) >= 0) {
-            retryNanos.firstKey().hasFailedLately = false;
-            retryNanos.removeFirstLong();
-        }
+        failed.age(nowNanos);
         for (DiskStream read : inFlight.keySet().stream()
                 .filter(one -> nowNanos - inFlight.getLong(one) >= 0)
                 .toList()) {
@@ -135,6 +130,8 @@ public final class Loads {
         if (cache.loadEnded(load, outcome)) {
             if (outcome != Load.Outcome.FAILED) {
                 evictions.loaded(load, nowNanos);
+            } else {
+                failed.add(load.output, load.first, load.end, nowNanos);
             }
             load.output.forEachAsked(load.first, load.end, wake);
         }

@@ -120,8 +120,8 @@ public final class Fetches {
         if (read.stage == Read.Stage.RUNNING) {
             gates.progressed(read, bytes, nowNanos);
             if (bytes > 0
-                    && (read.reachedLastLimit || gates.of(read.output.disk).isCrowdedBy(read))
-                    && readAhead.isLong(read)
+                    && (read.reachedLastLimit || gates.of(read.output.disk).wantsPlaceOf(read, nowNanos))
+                    && readAhead.mayHaveWindow(read)
                     && longReads.adopt(read, read.reachedLastLimit, nowNanos)) {
                 leaveGate(read, false, nowNanos);
                 moveTo(read, Read.Stage.CACHED);

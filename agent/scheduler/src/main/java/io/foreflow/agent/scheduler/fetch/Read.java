@@ -105,6 +105,10 @@ public final class Read extends DiskStream {
         return wasReadAhead;
     }
 
+    public boolean isLoadable() {
+        return output.isLoadable(firstPartition, endPartition);
+    }
+
     boolean isHeld() {
         return stage != Stage.RUNNING && stage != Stage.CACHED && stage != Stage.ENDED;
     }

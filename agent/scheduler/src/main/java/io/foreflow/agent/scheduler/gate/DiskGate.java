@@ -56,6 +56,7 @@ public final class DiskGate {
     private static final long KEEP_ALIVE_RANK = -2;
 
     public final DiskQueue queue;
+    public final FirstTier firstTier = new FirstTier();
     private final List<DiskStream> running = new ArrayList<>();
 
     public final DiskProfile profile;
@@ -197,6 +198,7 @@ public final class DiskGate {
                 .mapToLong(stream -> stream instanceof Read read && !read.heldBack ? read.remainingBytes() : 0)
                 .sum();
         loadExpired = false;
+        firstTier.age();
         overdueTicks = Math.max(0, overdueTicks - 1);
         int slow = Stalls.heldBackBelow(Idleness.COLLAPSED_SHARE * profile.bytesPerSecond(), running, nowNanos);
         placesPastSlowReaders = mayOverfill ? Math.min(slow + 1, DiskProfile.FIRST_LIMIT) : 0;
@@ -223,9 +225,21 @@ public final class DiskGate {
         return overdueTicks > 0;
     }
 
-    /** Whether the stream had left the disk idle, and now waits for it among more than it can bear. */
-    public boolean isCrowdedBy(Read read) {
-        return read.turn.leavesDiskIdle && !read.heldBack && isCrowded;
+    /**
+     * Whether the stream had better be read in runs. Either it had left the disk idle, and now waits for it among more than it can
+     * bear, or its reader is slow and a set limit lets nothing past it.
+     */
+    public boolean wantsPlaceOf(Read read, long nowNanos) {
+        return mayOverfill
+                ? read.turn.leavesDiskIdle && !read.heldBack && isCrowded
+                : read.heldBack
+                        && !queue.reads.isEmpty()
+                        && nowNanos - queue.reads.first().arrivedNanos >= UNUSED_NANOS;
+    }
+
+    /** Nothing overtakes the kernel's queue, so a lower tier gets only a disk that would otherwise be idle. */
+    public boolean mustYield(long tier) {
+        return tier > firstTier.get() && loads > 0 && !isTight;
     }
 
     public long loadingBytes() {
@@ -269,6 +283,9 @@ public final class DiskGate {
         if (queuedBytes >= DEPTH_SEEKS * seekBytes
                 || ((queuedBytes > 0 || hasStoodStill(UNUSED_NANOS, nowNanos)) && !takesAnotherLoad())) {
             return false;
+        }
+        if (next != null && mustYield(next.tier()) && !queue.cannotWait(next, nowNanos)) {
+            return valve.load(this, null, nowNanos);
         }
         if (next != null && admits(next, nowNanos)) {
             return serve(next, nowNanos);

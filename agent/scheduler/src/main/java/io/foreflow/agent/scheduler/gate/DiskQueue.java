@@ -130,9 +130,7 @@ public final class DiskQueue {
             keepAlive.turn.keepsAlive = true;
             return keepAlive;
         }
-        boolean goesEarly = best != null
-                && (double) (nowNanos - oldest.arrivedNanos) + 2 * nanos() > Deadlines.OVERDUE_NANOS
-                && isTurnOfTier(oldest.tier(), best);
+        boolean goesEarly = best != null && isNearlyOverdue(oldest, nowNanos) && isTurnOfTier(oldest.tier(), best);
         return oldest.turn.overdue || goesEarly || (best != null && shutsOutAStream(best, nowNanos)) ? oldest : best;
     }
 
@@ -144,6 +142,14 @@ public final class DiskQueue {
                         .anyMatch(older -> older.serial() < best.serial()
                                 && older.stage() == Read.Stage.BLOCKED
                                 && (double) (nowNanos - older.arrivedNanos) + nanos > Deadlines.OVERDUE_NANOS);
+    }
+
+    boolean cannotWait(Read read, long nowNanos) {
+        return read.turn.overdue || read.turn.keepsAlive || isNearlyOverdue(read, nowNanos);
+    }
+
+    private boolean isNearlyOverdue(Read read, long nowNanos) {
+        return (double) (nowNanos - read.arrivedNanos) + 2 * nanos() > Deadlines.OVERDUE_NANOS;
     }
 
     private void endBrakes(long nowNanos) {

@@ -28,8 +28,14 @@ public final class LocalOutput {
     /** The file has been deleted. */
     public boolean removed;
 
-    /** A load of it has failed, and so would the next. */
+    /** Otherwise none of its pages is the agent's doing. */
+    public boolean wasLoadedFromDisk;
+
+    // Only FailedLoads changes these.
     public boolean hasFailedLately;
+    public int failedFirst;
+    public int failedEnd;
+    public int failures;
     /** The cache's book of it. */
     public @Nullable Blocks blocks;
 
@@ -63,6 +69,10 @@ public final class LocalOutput {
 
     public boolean isLoadable() {
         return !removed && !hasFailedLately;
+    }
+
+    public boolean isLoadable(int first, int end) {
+        return isLoadable() && (first >= failedEnd || end <= failedFirst);
     }
 
     public long sizeBytes(int partition) {

@@ -69,7 +69,7 @@ public final class CriticalReducers implements ReadPolicy {
             Wanted next = each.next();
             Block block = next.block;
             // A deleted file's predictions are cancelled only by a chore.
-            if (!next.output.isLoadable()
+            if (!next.output.isLoadable(block.firstPartition(), block.endPartition())
                     || next.output.awaitedAt(block.firstPartition()) == Read.UNANNOUNCED
                     || cache.holdsAny(next.output, block.firstPartition(), block.endPartition())) {
                 each.remove();

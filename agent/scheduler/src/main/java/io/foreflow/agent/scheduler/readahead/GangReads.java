@@ -5,6 +5,7 @@ import io.foreflow.agent.scheduler.budget.Chores.Kind;
 import io.foreflow.agent.scheduler.cache.BlockCache;
 import io.foreflow.agent.scheduler.cache.Evictions;
 import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.gate.Gates;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.agent.scheduler.inventory.LocalShuffle;
 import io.foreflow.agent.scheduler.order.Guide;
@@ -52,6 +53,7 @@ public final class GangReads implements ReadPolicy {
     private final SpareRuns spareRuns;
     private final Evictions evictions;
     private final Guide guide;
+    private final Gates gates;
     private final WaitingRuns waiting = new WaitingRuns();
 
     /** The waiting gangs whose turns the controller has set. */
@@ -59,7 +61,8 @@ public final class GangReads implements ReadPolicy {
 
     private long lapses;
 
-    GangReads(BlockCache cache, Runs runs, SpareRuns spareRuns, Evictions evictions, Guide guide) {
+    GangReads(BlockCache cache, Runs runs, SpareRuns spareRuns, Evictions evictions, Guide guide, Gates gates) {
+        this.gates = gates;
         this.spareRuns = spareRuns;
         this.cache = cache;
         this.runs = runs;
@@ -291,15 +294,21 @@ public final class GangReads implements ReadPolicy {
             cache.chores.add(Kind.PRUNE_RUNS, disk, prune.then(Chore.once(stepNanos -> cache.changed())));
             return null;
         }
-        return waiting.first(disk);
+        return first(disk);
+    }
+
+    private @Nullable Run first(int disk) {
+        return waiting.first(
+                disk,
+                shuffle -> guide.tierOf(shuffle) <= gates.of(disk).firstTier.get());
     }
 
     private boolean removeIfRead(int disk) {
-        Run run = waiting.first(disk);
+        Run run = first(disk);
         if (run == null || firstLacking(run) >= 0) {
             return false;
         }
-        waiting.removeFirst(disk);
+        waiting.removeFirst(run.gang(), disk);
         closeIfEmpty(run.gang());
         return true;
     }

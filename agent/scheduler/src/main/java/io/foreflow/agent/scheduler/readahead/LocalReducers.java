@@ -109,8 +109,7 @@ public final class LocalReducers implements ReadPolicy {
             if (cache.budget.isSliceOver(startSteps)) {
                 cache.askAgain();
                 return null;
-            } else if (next.output.isLoadable()
-                    && next.output.shuffle.live
+            } else if (next.output.shuffle.live
                     && next.output.shuffle.seen.get(next.partition)
                     && cache.lacks(next.output, next.partition)
                     && sizeBytes <= cache.capacityBytes() / 4) {

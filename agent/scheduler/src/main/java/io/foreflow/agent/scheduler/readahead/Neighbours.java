@@ -27,7 +27,7 @@ final class Neighbours implements ReadPolicy {
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        if (waiter == null || !waiter.output.isLoadable() || 4 * waiter.sizeBytes > 3 * runs.usualBytes) {
+        if (waiter == null || !waiter.isLoadable() || 4 * waiter.sizeBytes > 3 * runs.usualBytes) {
             return null;
         }
         LocalOutput output = waiter.output;

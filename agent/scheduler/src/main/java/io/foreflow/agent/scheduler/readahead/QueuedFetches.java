@@ -81,7 +81,7 @@ public final class QueuedFetches implements ReadPolicy {
         return !read.course.isBraked()
                 && !isLong.test(read)
                 && read.sizeBytes > 0
-                && read.output.isLoadable()
+                && read.isLoadable()
                 && !cache.isDone(read.output, read.firstPartition)
                 && !cache.holdsAny(read.output, read.firstPartition, read.endPartition);
     }

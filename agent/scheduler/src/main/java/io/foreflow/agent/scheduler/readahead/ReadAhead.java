@@ -72,7 +72,7 @@ public final class ReadAhead {
         spareRuns = new SpareRuns(cache, runs);
         evictions = new Evictions(cache, inventory, spareRuns);
         critical = new CriticalReducers(cache, guide);
-        gangs = new GangReads(cache, runs, spareRuns, evictions, guide);
+        gangs = new GangReads(cache, runs, spareRuns, evictions, guide, gates);
         workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide);
         localReducers = new LocalReducers(cache, gangs, guide);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
@@ -267,7 +267,7 @@ public final class ReadAhead {
     /** Whether a fetch that misses is to be loaded before it is released, since the server would read it in pieces. */
     public boolean loadsFirst(Read read) {
         return read.output.shuffle.live
-                && read.output.isLoadable()
+                && read.isLoadable()
                 && cache.capacityBytes() >= memoryMinBytes
                 && read.sizeBytes <= Math.min(cache.capacityBytes() / 4, runs.usualBytes / 2)
                 && read.sizeBytes <= gates.of(read.output.disk).kernel.blockMaxBytes();
@@ -283,7 +283,11 @@ public final class ReadAhead {
 
     /** Whether a fetch that misses is read by {@link LongReads} while it is being sent. */
     public boolean isLong(Read read) {
-        return !toldLimit && read.large && enabled && read.output.isLoadable() && !loadsFirst(read);
+        return !toldLimit && mayHaveWindow(read);
+    }
+
+    public boolean mayHaveWindow(Read read) {
+        return read.large && enabled && read.isLoadable() && !loadsFirst(read);
     }
 
     private void follow(LocalShuffle shuffle, long nowNanos) {

@@ -67,7 +67,9 @@ public final class Runs {
         int endMax = Math.min(file.partitions(), end + BLOCKS_MAX);
         for (int next = end; next < endMax && file.sizeBytes(first, next + 1) <= maxBytes; next++) {
             cache.budget.spend(1);
-            if (cache.holds(output, next) || file.sizeBytes(to, next) > seekBytes) {
+            if (cache.holds(output, next)
+                    || !output.isLoadable(next, next + 1)
+                    || file.sizeBytes(to, next) > seekBytes) {
                 break;
             }
             to = cache.lacks(output, next) && test.test(next) ? next + 1 : to;
@@ -76,7 +78,9 @@ public final class Runs {
         int firstMin = Math.max(0, first - BLOCKS_MAX);
         for (int next = first - 1; next >= firstMin && file.sizeBytes(next, to) <= maxBytes; next--) {
             cache.budget.spend(1);
-            if (cache.holds(output, next) || file.sizeBytes(next + 1, from) > seekBytes) {
+            if (cache.holds(output, next)
+                    || !output.isLoadable(next, next + 1)
+                    || file.sizeBytes(next + 1, from) > seekBytes) {
                 break;
             }
             from = cache.lacks(output, next) && test.test(next) ? next : from;

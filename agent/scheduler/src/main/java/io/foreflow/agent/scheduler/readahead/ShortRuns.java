@@ -81,7 +81,7 @@ public final class ShortRuns implements ReadPolicy {
     private boolean mayLoad(Read read) {
         LocalOutput output = read.output;
         return output.shuffle.live
-                && output.isLoadable()
+                && read.isLoadable()
                 && read.sizeBytes <= Math.min(runs.usualBytes / 2, cache.freeBytes())
                 && read.sizeBytes <= gates.of(output.disk).kernel.blockMaxBytes()
                 && cache.lacks(output, read.firstPartition)

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The runs that wait to be read at each disk, gang by gang in the order of their turns. */
@@ -17,7 +18,7 @@ final class WaitingRuns {
     /** Hours of seeks. Further runs are read only when a fetch asks for them. */
     private static final int RUNS_MAX = 250_000;
 
-    /** Of each disk's gangs, only so many are counted by {@link #bytesBefore}. */
+    /** Of each disk's gangs, only so many are looked at in one search. */
     private static final int COUNTED_GANGS_MAX = 64;
 
     record GangId(LocalShuffle shuffle, int first, int end) {}
@@ -124,17 +125,26 @@ final class WaitingRuns {
         return part != null && part.outputs.contains(output);
     }
 
+    /** The first of a favoured shuffle's, if one is near the front, and otherwise the first of all. */
     @Nullable
-    Run first(int disk) {
+    Run first(int disk, Predicate<LocalShuffle> isFavoured) {
         SortedSet<Part> parts = queues.of(disk).parts;
-        return parts.isEmpty()
-                ? null
-                : new Run(parts.first().gang, parts.first().outputs.first());
+        if (parts.isEmpty()) {
+            return null;
+        }
+        Part part = isFavoured.test(parts.first().gang.id.shuffle)
+                ? parts.first()
+                : parts.stream()
+                        .limit(COUNTED_GANGS_MAX)
+                        .filter(other -> isFavoured.test(other.gang.id.shuffle))
+                        .findFirst()
+                        .orElse(parts.first());
+        return new Run(part.gang, part.outputs.first());
     }
 
-    void removeFirst(int disk) {
+    void removeFirst(Gang gang, int disk) {
         SortedSet<Part> parts = queues.of(disk).parts;
-        Part part = parts.first();
+        Part part = gang.partsByDisk.get(disk);
         count(part, part.outputs.removeFirst(), -1);
         if (part.outputs.isEmpty()) {
             parts.remove(part);

@@ -208,9 +208,19 @@ class PageCachePathTest {
     }
 
     @Test
-    @ExpectedToFail("a limit that was set counts streams that wait for their readers")
     void slowReadersAreAllServedAtTheirOwnPaceUnderASetLimit() {
         host = hostWith(true, 4);
+        expectSlowReadersToEndIn(60);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with no memory, a limit that was set counts streams that wait for their readers",
+            withExceptions = AssertionError.class)
+    void soAreTheyWithNoMemory() {
+        host = hostWith(true, 4);
+        host.memoryBytes = 0;
+
         expectSlowReadersToEndIn(60);
     }
 
@@ -416,13 +426,30 @@ class PageCachePathTest {
     }
 
     @Test
+    void aBadSectorIsLeftToTheServer() {
+        MapOutput output = host.write(0, 0, 400, at -> 100_000);
+        host.badBlocks.add(new Block(output, 15, 16));
+        host.launch(output, 0, 20);
+        for (int partition = 0; partition < 20; partition++) {
+            host.new Reader(FAST).ask(output, partition);
+            host.run(1);
+        }
+        Pull beyond = host.new Reader(FAST).ask(output, 399);
+        host.run(1);
+
+        assertThat(host.areAllDone()).isTrue();
+        assertThat(host.failedLoads).isOne();
+        assertThat(beyond.wasReadAhead()).isTrue();
+    }
+
+    @Test
     void aFileWhoseLoadHasFailedIsReadAheadOnceItCanBe() {
         MapOutput output = host.write(0, 0, 200, at -> 50_000);
         host.unloadable.add(output);
         host.new Reader(FAST).ask(output, 0);
         assertThat(host.runUntil(host::areAllDone, 0.5)).isTrue();
         host.unloadable.clear();
-        host.run(3);
+        host.run(32);
 
         Pull later = host.new Reader(FAST).ask(output, 1);
         host.run(0.5);

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job's timeout may be far below the default, so the least urgent connection must still bring a block now and then. */
 class QuietConnectionsTest {
@@ -46,6 +47,14 @@ class QuietConnectionsTest {
 
             assertThat(runUntilDone(patient, seconds)).as("round %d", round).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a long block waits for its turn behind a more urgent job",
+            withExceptions = AssertionError.class)
+    void aLongBlockComesAsSoonAsAShortOne() {
+        eachKeepsBringingBlocksWhileAMoreUrgentJobFillsTheDisk(20, 12, 100 * MB, 1, 6);
     }
 
     @Test

@@ -74,6 +74,21 @@ class SwampedDiskTest {
         assertThat(host.runUntil(other::isReleased, 5)).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "every hold ends, and the server then waits for the hung disk",
+            withExceptions = AssertionError.class)
+    void soDoesOneWhoseOtherDiskHasHungForMinutes() {
+        host.disks.of(0).hung = true;
+        ask(1, 1, MB);
+        run(101);
+
+        host.readers.get(0).ask(host.write(1, 1, 1, at -> MB), 0);
+
+        assertThat(host.runUntil(() -> host.readers.get(0).openFetches() == 1, 5))
+                .isTrue();
+    }
+
     private void ask(int connections, int blocksEach, long blockBytes) {
         MapOutput output = host.write(0, 0, connections * blocksEach, at -> blockBytes);
         List<Reader> readers = IntStream.range(0, connections)

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves one disk's files into and out of the page cache. It has threads of its own, so a disk that hangs delays no
- * other: one starts reads in the order in which they were asked for, one waits for them, one refreshes and one drops. A file is open
+ * other: one starts reads in the order in which they were asked for, one waits for them, one reads indexes, one refreshes and one drops. A file is open
  * only while one of them works on it, so a deleted file's space is freed at once.
  */
 final class DiskPages {
@@ -43,6 +43,7 @@ final class DiskPages {
     private static final Logger LOG = LoggerFactory.getLogger(DiskPages.class);
 
     private final ExecutorService starter;
+    private final ExecutorService indexer;
     private final ExecutorService waiter;
     private final ExecutorService refresher;
     private final ScheduledExecutorService dropper;
@@ -62,6 +63,7 @@ final class DiskPages {
     DiskPages(int disk, AtomicLong lostBytes) {
         this.lostBytes = lostBytes;
         starter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("load-" + disk, true));
+        indexer = Drive.threads("index-" + disk, 1, Integer.MAX_VALUE);
         waiter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("await-" + disk, true));
         refresher = Executors.newSingleThreadExecutor(new DefaultThreadFactory("refresh-" + disk, true));
         dropper = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("drop-" + disk, true));
@@ -80,6 +82,11 @@ final class DiskPages {
     CompletableFuture<Long> startLoad(Path path, long start, long end) {
         drops.withdraw(path, start, end);
         return CompletableFuture.supplyAsync(() -> startReading(path, start, end, true), starter);
+    }
+
+    /** Thousands come at once, and no fetch's load is to wait until all have been opened. */
+    CompletableFuture<Long> startIndex(Path path, long start, long end) {
+        return CompletableFuture.supplyAsync(() -> startReading(path, start, end, false), indexer);
     }
 
     CompletableFuture<Void> refresh(Path path, long start, long end) {
@@ -148,7 +155,12 @@ final class DiskPages {
         return with(path, file -> {
             // Activating would read what has been evicted meanwhile, 64 kB at a time.
             Kernel.startReading(file, start, end, device().pieceBytes());
-            return Kernel.activate(file, start, end) ? deviceBytes : -1;
+            if (Kernel.activate(file, start, end)) {
+                return deviceBytes;
+            }
+            // Linux keeps the pages of a read that failed, and would read them again one at a time.
+            Kernel.dontNeed(file, start & -Kernel.PAGE_BYTES, end);
+            return -1;
         });
     }
 

@@ -80,7 +80,7 @@ public final class PageCache implements Cache {
 
     @Override
     public void startLoad(Range range) {
-        diskOf(range).startLoad(range.file(), range.offset(), range.end());
+        diskOf(range).startIndex(range.file(), range.offset(), range.end());
     }
 
     @Override
