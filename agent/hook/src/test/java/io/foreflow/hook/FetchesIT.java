@@ -1,6 +1,7 @@
 package io.foreflow.hook;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,10 +14,12 @@ import io.foreflow.hook.rig.Reducer;
 import io.foreflow.hook.rig.Shuffle;
 import io.foreflow.hook.rig.Shuffle.Fetch;
 import io.foreflow.hook.rig.Wiretap;
+import io.foreflow.linux.Libc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,12 +29,14 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What an agent hears of real Spark's fetches, and what its orders do. A busy machine can make a lease lapse, so these tests
@@ -141,10 +146,10 @@ class FetchesIT extends OnHost {
         Reducer reducer = host.reducer();
         shuffle.fetch(reducer, 1).awaitEveryByte();
         MockAgent agent = host.agent();
+        Path away = Files.move(shuffle.executor(), home.resolve("away"));
+
         Fetch fetch = shuffle.fetch(reducer, 0);
         agent.awaitHeard("asked", 1);
-
-        Path away = Files.move(shuffle.executor(), home.resolve("away"));
         agent.holding(false);
 
         assertThatThrownBy(fetch::awaitEveryByte)
@@ -174,6 +179,44 @@ class FetchesIT extends OnHost {
         fetches.get(0).awaitEveryByte();
         fetches.get(2).awaitEveryByte();
         assertThatThrownBy(fetches.get(1)::awaitEveryByte).hasMessageContaining("FileNotFoundException");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no path tells a deleted directory from a disk that is away",
+            withExceptions = AssertionError.class)
+    void aHeldFetchWhoseDirectoryWasDeletedLeavesItsConnectionOpen() throws Exception {
+        Shuffle shuffle = host.start(Line.SPARK_4).shuffle(0, 1, 2, 1000);
+        Reducer reducer = host.reducer();
+        shuffle.fetch(reducer, 1).awaitEveryByte();
+        MockAgent agent = host.agent();
+        Files.delete(shuffle.file(0, "data"));
+        Files.delete(shuffle.file(0, "index"));
+        Files.delete(shuffle.file(0, "data").getParent());
+
+        Fetch fetch = shuffle.fetch(reducer, 0);
+        agent.orders().release(agent.awaitHeard("asked", 1).get(0).number(0), 0);
+
+        assertThatThrownBy(fetch::awaitEveryByte).hasMessageContaining("FileNotFoundException");
+    }
+
+    /** Opening a pipe that nobody writes waits as a hung disk does. Spark without the hook stops at once. */
+    @Test
+    @ExpectedToFail(
+            value = "every hold has a limit, and the server then reads on the connection's thread",
+            withExceptions = TimeoutException.class)
+    void aRequestForAHungDiskThatGoesAtTheLimitDelaysNoOtherDisksFetch() throws Exception {
+        Shuffle hung = host.start(Line.SPARK_4).shuffle(0, 1, 1, 1000);
+        Shuffle healthy = host.shuffle(1, 1, 1, 1000);
+        Files.delete(hung.file(0, "data"));
+        Libc.mkfifo(hung.file(0, "data").toString(), 0600);
+        MockAgent agent = host.agent(Duration.ofSeconds(4), Duration.ofMillis(100));
+        Reducer reducer = host.reducer();
+
+        hung.fetch(reducer, 0);
+        agent.awaitHeard("asked", 1);
+
+        assertThat(healthy.fetch(reducer, 0).blocks().get(0).get(2, SECONDS)).isEqualTo(healthy.block(0, 0));
     }
 
     @ParameterizedTest

@@ -145,6 +145,20 @@ class LoadingIT extends OnHost {
         await().atMost(60, SECONDS).until(() -> host.server().log().contains("cannot meet an agent"));
     }
 
+    @Test
+    void aDoorThatTakesNoKnockIsReportedOnce() throws Exception {
+        Path knocks = Files.createDirectories(host.hookDirectory().resolve("door/knocks"));
+        Files.setAttribute(knocks.getParent(), "unix:mode", 0755);
+        Files.setAttribute(knocks, "unix:mode", 0555);
+
+        host.mindingModes().start(Line.SPARK_3);
+
+        await().atMost(60, SECONDS).until(() -> host.server().log().contains("door/knocks/"));
+        // The hook tries again each second.
+        Thread.sleep(2500);
+        assertThat(host.server().log()).containsOnlyOnce("cannot meet an agent");
+    }
+
     private void assertThatItSchedules(MockAgent agent) throws Exception {
         Fetch fetch = host.shuffle(0, 3, 1, 1000).fetch(host.reducer(), 0);
         agent.orders().release(agent.awaitHeard("asked", 3).get(0).number(0), Orders.ALL);

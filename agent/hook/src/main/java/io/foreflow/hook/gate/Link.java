@@ -13,6 +13,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * The hook's three threads. One finds an agent and keeps its lease, and never touches a pipe, so no agent can stop it. The
@@ -21,6 +22,9 @@ import java.util.function.Consumer;
 public final class Link {
 
     private static final long RETRY_MILLIS = 50;
+
+    /** Each try has a new name, which would make a lasting cause seem new. */
+    private static final Pattern KNOCK = Pattern.compile("(?<=knocks/|pipes/)[0-9a-f-]{36}");
 
     private final Book book;
     private final String directory;
@@ -55,7 +59,8 @@ public final class Link {
     }
 
     private Pipes connect() throws InterruptedException {
-        Consumer<IOException> refused = refusal -> complain("cannot meet an agent: " + refusal);
+        Consumer<IOException> refused = refusal -> complain(
+                "cannot meet an agent: " + KNOCK.matcher(refusal.toString()).replaceAll("*"));
         return directory.startsWith(Offer.PREFIX)
                 ? Offer.connect(
                         Paths.get(directory.substring(Offer.PREFIX.length())),

@@ -13,11 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,7 +33,9 @@ public final class Host implements AutoCloseable {
     private static final Pattern SERVICE_STARTED = Pattern.compile("Started YARN shuffle service .* port (\\d+)");
 
     private final Path home;
-    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+    private List<String> launcher = List.of();
+    private boolean isHooked = true;
     private Line line;
     private Map<String, String> settings;
     private Jvm server;
@@ -49,7 +51,20 @@ public final class Host implements AutoCloseable {
     }
 
     public String hookOption(Path jar) {
-        return "-javaagent:" + jar + "=" + hookDirectory();
+        return isHooked ? "-javaagent:" + jar + "=" + hookDirectory() : "-Dunhooked";
+    }
+
+    public Host hooked(boolean on) {
+        isHooked = on;
+        return this;
+    }
+
+    /** Its processes are refused what a file's mode refuses its owner, even if they are root's. */
+    public Host mindingModes() {
+        if (System.getProperty("user.name").equals("root")) {
+            launcher = List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search");
+        }
+        return this;
     }
 
     public Host start(Line line) throws Exception {
@@ -73,7 +88,7 @@ public final class Host implements AutoCloseable {
                 classPath + ":target/server-classes",
                 ServiceMain.class.getName()));
         String java = line == Line.SPARK_3 ? System.getProperty("server.java", OWN_JAVA) : OWN_JAVA;
-        server = own(new Jvm(java, arguments, home.resolve("server.log")));
+        server = own(new Jvm(launcher, java, arguments, home.resolve("server.log")));
         port = Integer.parseInt(server.line());
         return register();
     }
@@ -110,7 +125,8 @@ public final class Host implements AutoCloseable {
                 "io.foreflow.hook.rig.ShuffleHandlerMain",
                 home.resolve("local").toString(),
                 MapOutputs.SECRET));
-        server = own(new Jvm(System.getProperty("hadoop.java", OWN_JAVA), arguments, home.resolve("server.log")));
+        server = own(
+                new Jvm(launcher, System.getProperty("hadoop.java", OWN_JAVA), arguments, home.resolve("server.log")));
         port = Integer.parseInt(server.line());
         return this;
     }
@@ -131,8 +147,8 @@ public final class Host implements AutoCloseable {
                 SmallHdfs.class.getName(),
                 home.toString()));
         arguments.addAll(List.of(steps));
-        server = own(new Jvm(OWN_JAVA, arguments, home.resolve("server.log")));
-        server.line();
+        server = own(new Jvm(launcher, OWN_JAVA, arguments, home.resolve("server.log")));
+        port = Integer.parseInt(server.line());
     }
 
     public MapOutputs mapOutputs(int maps, int blockBytes) throws IOException {
@@ -189,7 +205,7 @@ public final class Host implements AutoCloseable {
                         "spark.yarn.shuffle.stopOnFailure=true",
                         "spark.shuffle.service.port=0")
                 .forEach(setting -> arguments.add("-D" + setting));
-        server = own(new Jvm(OWN_JAVA, arguments, home.resolve("server.log")));
+        server = own(new Jvm(launcher, OWN_JAVA, arguments, home.resolve("server.log")));
         Matcher started =
                 await().atMost(Duration.ofMinutes(2)).until(() -> SERVICE_STARTED.matcher(server.log()), Matcher::find);
         port = Integer.parseInt(started.group(1));
@@ -232,13 +248,29 @@ public final class Host implements AutoCloseable {
         return own(new MockAgent(hookDirectory(), quiet, limit)).awaitHook();
     }
 
+    /** The product's own agent, with no controller. */
+    public Jvm realAgent(String framework, Path disk, int statusPort) throws IOException {
+        Files.writeString(
+                home.resolve("topology.yaml"), "{uplink: 10Gbit/s, hosts: [{name: h0, address: 127.0.0.1, rack: 0}]}");
+        Path config = Files.writeString(
+                home.resolve("agent.yaml"),
+                "{host: 0, topology: topology.yaml, state: state, hook: hook, status: %d, framework: {name: %s, disks: [%s]}}"
+                        .formatted(statusPort, framework, disk));
+        String classPath = "../server/target/classes:"
+                + Files.readString(Path.of("../server/target/runtime.classpath"))
+                        .strip();
+        List<String> arguments = List.of(
+                "-cp", classPath + ":target/test-classes", RealAgent.class.getName(), "--config", config.toString());
+        return own(new Jvm(launcher, OWN_JAVA, arguments, home.resolve("agent.log")));
+    }
+
     public Jvm agentProcess() throws IOException {
         List<String> arguments = List.of(
                 "-cp",
                 System.getProperty("java.class.path"),
                 MockAgent.class.getName(),
                 hookDirectory().toString());
-        Jvm agent = own(new Jvm(OWN_JAVA, arguments, home.resolve("agent.log")));
+        Jvm agent = own(new Jvm(launcher, OWN_JAVA, arguments, home.resolve("agent.log")));
         agent.line();
         return agent;
     }

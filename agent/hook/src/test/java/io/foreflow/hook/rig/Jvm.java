@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 
 /** A child process that answers in lines. */
 public final class Jvm implements AutoCloseable {
@@ -17,8 +19,9 @@ public final class Jvm implements AutoCloseable {
     private final BufferedReader out;
     private final Path log;
 
-    Jvm(String javaHome, List<String> arguments, Path log) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
+    Jvm(List<String> launcher, String javaHome, List<String> arguments, Path log) throws IOException {
+        List<String> command = new ArrayList<>(launcher);
+        command.addAll(List.of(
                 javaHome + "/bin/java", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
         // Otherwise three collections in four leave megabytes of garbage, which a footprint would count.
         command.add("-XX:MarkSweepAlwaysCompactCount=1");
@@ -34,6 +37,11 @@ public final class Jvm implements AutoCloseable {
         String line = out.readLine();
         assertThat(line).as("the process ended: %s", log()).isNotNull();
         return line;
+    }
+
+    /** A server that logs to its standard output would stop once the pipe was full. */
+    public void discardOutput() {
+        new Thread(new FutureTask<>(() -> out.transferTo(Writer.nullWriter()))).start();
     }
 
     public String ask() throws IOException {

@@ -1,14 +1,19 @@
 package io.foreflow.hook.rig;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -17,8 +22,10 @@ import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 
 /**
  * {@code SmallHdfs DIRECTORY STEP...} is a NameNode, a DataNode and their client. Each line that it reads makes it take the next step
- * on its one file, and say whether the bytes were right. A step is {@code write}, {@code range:FROM:TO}, {@code stream:FROM:TO}
+ * on its one file, and say whether the bytes were right. A step is {@code write}, {@code range:FROM:TO}, {@code stream:FROM:TO[:PAUSE_MILLIS]}
  * or {@code crowd}, which takes most of the DataNode's threads.
+ *
+ * <p>It first prints a port. Each connection to that names a file and a step, and is told how it ended.
  */
 public final class SmallHdfs {
     public static final int FILE_BYTES = 30_000_123;
@@ -38,11 +45,34 @@ public final class SmallHdfs {
         FileSystem hdfs = start(args[0]);
         byte[] bytes = new byte[FILE_BYTES];
         new Random(1).nextBytes(bytes);
-        System.out.println("up");
+        ServerSocket steps = new ServerSocket(0, THREADS_MAX, InetAddress.getLoopbackAddress());
+        ExecutorService threads = Executors.newCachedThreadPool();
+        threads.submit(() -> {
+            while (true) {
+                Socket asking = steps.accept();
+                threads.submit(() -> answer(asking, hdfs, bytes));
+            }
+        });
+        System.out.println(steps.getLocalPort());
         for (int step = 1; System.in.read() >= 0; step++) {
-            System.out.println(take(args[step].split(":", -1), hdfs, bytes) ? "right" : "wrong");
+            System.out.println(take(args[step].split(":", -1), hdfs, FILE, bytes) ? "right" : "wrong");
         }
         Runtime.getRuntime().halt(0);
+    }
+
+    private static Void answer(Socket asking, FileSystem hdfs, byte[] bytes) throws Exception {
+        try (asking) {
+            DataInputStream in = new DataInputStream(asking.getInputStream());
+            Path file = new Path(in.readUTF());
+            String outcome;
+            try {
+                outcome = take(in.readUTF().split(":", -1), hdfs, file, bytes) ? "right" : "wrong";
+            } catch (IOException e) {
+                outcome = e.toString();
+            }
+            new DataOutputStream(asking.getOutputStream()).writeUTF(outcome);
+            return null;
+        }
     }
 
     private static FileSystem start(String directory) throws Exception {
@@ -52,6 +82,8 @@ public final class SmallHdfs {
         settings.set("dfs.namenode.name.dir", directory + "/names");
         settings.set("dfs.datanode.data.dir", directory + "/blocks");
         settings.setInt("dfs.datanode.max.transfer.threads", THREADS_MAX);
+        settings.setInt("dfs.client.max.block.acquire.failures", 0);
+        settings.set("dfs.datanode.round-robin-volume-choosing-policy.additional-available-space", "0");
         settings.set("dfs.datanode.hostname", "localhost");
         for (String key : new String[] {"namenode.http-", "datanode.", "datanode.http.", "datanode.ipc."}) {
             settings.set("dfs." + key + "address", "127.0.0.1:0");
@@ -72,16 +104,16 @@ public final class SmallHdfs {
         return hdfs;
     }
 
-    private static boolean take(String[] step, FileSystem hdfs, byte[] bytes) throws IOException {
+    private static boolean take(String[] step, FileSystem hdfs, Path file, byte[] bytes) throws Exception {
         if (step[0].equals("write")) {
-            try (OutputStream out = hdfs.create(FILE, (short) 1)) {
+            try (OutputStream out = hdfs.create(file, (short) 1)) {
                 out.write(bytes);
                 return true;
             }
         }
         if (step[0].equals("crowd")) {
             URI node =
-                    URI.create("//" + hdfs.getFileBlockLocations(FILE, 0, 1)[0].getNames()[0]);
+                    URI.create("//" + hdfs.getFileBlockLocations(file, 0, 1)[0].getNames()[0]);
             while (CROWD.size() < THREADS_MAX * 3 / 4) {
                 CROWD.add(new Socket(InetAddress.getLoopbackAddress(), node.getPort()));
             }
@@ -89,12 +121,14 @@ public final class SmallHdfs {
         }
         int from = Integer.parseInt(step[1]);
         byte[] read = new byte[Integer.parseInt(step[2]) - from];
-        try (FSDataInputStream in = hdfs.open(FILE)) {
+        try (FSDataInputStream in = hdfs.open(file)) {
             if (step[0].equals("range")) {
                 in.readFully(from, read);
             } else {
                 in.seek(from);
-                in.readFully(read);
+                in.readFully(read, 0, 1);
+                Thread.sleep(step.length > 3 ? Long.parseLong(step[3]) : 0);
+                in.readFully(read, 1, read.length - 1);
             }
         }
         return Arrays.equals(read, 0, read.length, bytes, from, from + read.length);

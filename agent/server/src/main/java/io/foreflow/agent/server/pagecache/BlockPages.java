@@ -57,7 +57,7 @@ public final class BlockPages implements BlockDisk {
                     begun.run();
                     return overtakes || deviceBytes == 0
                             ? CompletableFuture.completedFuture(deviceBytes)
-                            : CompletableFuture.runAsync(() -> awaitByte(files, end - 1), waiter)
+                            : CompletableFuture.runAsync(() -> awaitEnd(files, start, end), waiter)
                                     .thenApply(arrived -> deviceBytes);
                 });
     }
@@ -128,11 +128,15 @@ public final class BlockPages implements BlockDisk {
         return missingBytes + Kernel.startReading(data, rest, end, pieceBytes);
     }
 
-    private void awaitByte(BlockFiles files, long offset) {
-        with(files.data(), files.uid(), file -> {
+    private void awaitEnd(BlockFiles files, long start, long end) {
+        long readBytes = with(files.data(), files.uid(), file -> {
             Kernel.readNoFurther(file);
-            return file.read(new byte[1], 1, offset);
+            return file.read(new byte[1], 1, end - 1);
         });
+        if (readBytes < 0) {
+            // Linux keeps the pages of a read that failed, and would read them again one at a time.
+            drop(files, start, end);
+        }
     }
 
     /** Returns what the work does, or -1 if it could not be done. */
