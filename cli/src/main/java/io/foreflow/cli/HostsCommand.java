@@ -3,13 +3,16 @@ package io.foreflow.cli;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.protocol.roster.Roster;
 import io.foreflow.protocol.roster.RosterClient;
+import io.foreflow.wire.roster.Bar;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -18,8 +21,9 @@ import picocli.CommandLine.Option;
 /** {@code foreflow hosts}. */
 @Command(
         name = "hosts",
-        description = "List the hosts that have joined, or retire one, shut one out or let one back in.")
-final class HostsCommand implements Runnable {
+        description = "List the hosts that have joined, or retire one, shut one out or let one back in.",
+        footer = "Exits with 1 if it has shut out a name that no listed host has.")
+final class HostsCommand implements Callable<Integer> {
     /** At most one is given. */
     static final class Change {
         private final Order.Builder order = Order.newBuilder();
@@ -70,14 +74,15 @@ final class HostsCommand implements Runnable {
     private Change change = new Change();
 
     @Override
-    public void run() {
+    public Integer call() {
         SettingsFile<AgentConfig> settings = SettingsFile.read(file, AgentConfig.class);
         if (settings.value().join().isEmpty()) {
             throw settings.errorAt("this cluster's hosts are in its topology file", "topology");
         }
-        List<Member> members = RosterClient.askAsOperator(
-                        settings.value().controllers(), certificates, change.order.build())
-                .members();
+        Voidings voidings = new Voidings(certificates);
+        Order order = change.order.setVoidingMin(voidings.nextAt(Instant.now())).build();
+        Roster roster = RosterClient.askAsOperator(settings.value().controllers(), certificates, order);
+        List<Member> members = roster.members();
         int width = members.stream()
                 .mapToInt(member -> member.getName().length())
                 .max()
@@ -92,8 +97,26 @@ final class HostsCommand implements Runnable {
                 Scalars.format(member.getState()),
                 Instant.ofEpochSecond(member.getSinceSeconds()),
                 member.getRackName()));
-        if (change.order.hasShutOut() || change.order.hasVoidTokens()) {
+        List<String> unlisted = roster.standingBars()
+                .map(Bar::getName)
+                .filter(name -> members.stream()
+                        .noneMatch(member ->
+                                member.getName().equalsIgnoreCase(name) && member.getState() == Member.State.SHUT_OUT))
+                .distinct()
+                .toList();
+        if (!unlisted.isEmpty()) {
+            System.out.println("\nThese names are shut out too: " + String.join(", ", unlisted));
+        }
+        if (order.hasShutOut() || order.hasVoidTokens()) {
+            voidings.hear(roster.charter().getVoiding());
             System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");
         }
+        if (unlisted.contains(order.getShutOut())) {
+            System.err.println(
+                    "foreflow: no host named " + order.getShutOut()
+                            + " is listed. The name is shut out all the same, so if it is mistyped, run this again with the right one");
+            return 1;
+        }
+        return 0;
     }
 }

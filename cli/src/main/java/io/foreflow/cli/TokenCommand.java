@@ -1,10 +1,22 @@
 package io.foreflow.cli;
 
+import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.authority.Authority;
+import io.foreflow.common.authority.Signer;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.protocol.roster.RosterClient;
+import io.foreflow.wire.roster.Order;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,9 +37,31 @@ final class TokenCommand implements Runnable {
             throw new BadInputException("--days must be from 1 to 7300");
         }
         try {
-            System.out.print(Authority.existing(directory).signer().token(Duration.ofDays(days)));
+            Signer signer = Authority.existing(directory).signer();
+            List<X509Certificate> trusted = Certificates.listedIn(
+                    TlsFiles.in(directory, TlsFiles.AUTHORITY).authority());
+            System.out.print(signer.token(Instant.now(), Duration.ofDays(days), findLastVoiding(), trusted));
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot read the authority in " + directory, e);
         }
+    }
+
+    /** Tokens may have been voided from another copy of the directory, so the leader's word goes first. */
+    private long findLastVoiding() {
+        Voidings voidings = new Voidings(directory);
+        Path settings = directory.resolve("agent/agent.yaml");
+        try {
+            if (Files.exists(settings)) {
+                List<Address> controllers =
+                        SettingsFile.read(settings, AgentConfig.class).value().controllers();
+                return voidings.hear(RosterClient.askAsOperator(controllers, directory, Order.getDefaultInstance())
+                        .charter()
+                        .getVoiding());
+            }
+        } catch (BadInputException e) {
+            System.err.println("foreflow: " + e.getMessage()
+                    + ". If hosts find this token void, make another once a leader answers");
+        }
+        return voidings.lastKnownAt(Instant.now());
     }
 }

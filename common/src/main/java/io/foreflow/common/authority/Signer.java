@@ -6,7 +6,6 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.Pem;
-import io.foreflow.common.tls.ShutOuts;
 import io.foreflow.common.tls.Token;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -61,18 +60,30 @@ public record Signer(X509Certificate authority, PrivateKey key) {
                 || !Certificates.isSignedBy(certificate, authority);
     }
 
-    /** A certificate that renews itself, in PEM. */
-    public String sign(NodeId node, PublicKey holder, List<String> hostNames) throws IOException {
-        return sign(node, holder, hostNames, RENEWED_LIFE);
+    /** A certificate that renews itself, in PEM. It begins with its authority, so a clock that is ahead can only make it last longer. */
+    public String sign(NodeId node, PublicKey holder, List<String> names, Instant now) throws IOException {
+        return sign("CN=" + node, holder, names, authority.getNotBefore().toInstant(), now.plus(RENEWED_LIFE));
     }
 
-    /** The text of a {@link Token}. It is not dated back, since its date decides whether it has been made void. */
+    /** The text of a new cluster's first {@link Token}. */
     public String token(Duration life) throws IOException {
+        return token(Instant.now(), life, 0, List.of(authority));
+    }
+
+    /**
+     * @param voiding the last so far
+     * @param trusted every authority that a controller's certificate may be from
+     */
+    public String token(Instant now, Duration life, long voiding, List<X509Certificate> trusted) throws IOException {
         NodeKey holder = NodeKey.create();
-        Instant now = Instant.now();
-        return sign(Token.SUBJECT, holder.publicKey(), List.of(), now, now.plus(life))
+        return sign(
+                        Token.SUBJECT,
+                        holder.publicKey(),
+                        List.of(Token.nameAfter(voiding)),
+                        now.minus(CLOCK_SKEW),
+                        now.plus(life))
                 + holder.privatePem()
-                + Pem.format(List.of(authority));
+                + Pem.format(trusted);
     }
 
     public String sign(NodeId node, PublicKey holder, List<String> names, Duration life) throws IOException {
@@ -109,7 +120,7 @@ public record Signer(X509Certificate authority, PrivateKey key) {
     }
 
     private static int kindOf(String name) {
-        if (ShutOuts.isPardon(name)) {
+        if (name.startsWith("urn:")) {
             return GeneralName.uniformResourceIdentifier;
         }
         return Network.isNumeric(name) ? GeneralName.iPAddress : GeneralName.dNSName;

@@ -15,7 +15,9 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -39,18 +41,12 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
 
     public static Certificates read(TlsFiles files) {
         try {
-            return readPair(files, Trust.read(files.authority()));
+            Trust trust = Trust.read(files.authority());
+            return new Certificates(
+                    files, listedIn(files.certificate()), Pem.read(files.key()).key(), trust);
         } catch (IOException e) {
             throw unreadable(e);
         }
-    }
-
-    static Certificates readPair(TlsFiles files, Trust trust) throws IOException {
-        return new Certificates(
-                files,
-                Pem.read(files.certificate()).certificates(),
-                Pem.read(files.key()).key(),
-                trust);
     }
 
     static BadInputException unreadable(IOException cause) {
@@ -69,17 +65,32 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
 
     /** Whether the host is among the certificate's alternative names. */
     public static boolean names(X509Certificate certificate, String host) {
+        return namesIn(certificate).stream().anyMatch(host::equalsIgnoreCase);
+    }
+
+    static List<String> namesIn(X509Certificate certificate) {
         try {
-            return ShutOuts.alternativeNames(certificate).stream().anyMatch(host::equalsIgnoreCase);
+            return ShutOuts.alternativeNames(certificate);
         } catch (CertificateException e) {
-            return false;
+            return List.of();
         }
+    }
+
+    /** Those in a text of PEM that another node has sent. */
+    public static List<X509Certificate> parse(String pem) {
+        return new Pem(Path.of("a message"), pem).certificates();
+    }
+
+    /** The same key and shut-outs, as they will be once these have been saved. */
+    public Certificates with(List<X509Certificate> otherChain, List<X509Certificate> authorities) {
+        return new Certificates(files, otherChain, key, new Trust(authorities, trust.shutOuts()));
     }
 
     /** Blocks for a client's handshake over an open socket, and throws unless the other end is that node. */
     public SSLSocket secure(Socket open, NodeId expected) throws IOException {
         SSLSocket socket = (SSLSocket) context().getSocketFactory().createSocket(open, null, open.getPort(), true);
         socket.setEnabledProtocols(new String[] {Tls.PROTOCOL});
+        FormerCertificate.nameNewest(trust, socket);
         socket.startHandshake();
         List<X509Certificate> offered = Tls.peerOf(socket.getSession());
         if (!nodeOf(offered.get(0)).equals(Optional.of(expected))
@@ -105,6 +116,14 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
     /** The alternative names that a new certificate needs if a former holder of its number was shut out by the authority's file. */
     public List<String> pardonsFor(NodeId node) {
         return trust.shutOuts().pardonsFor("CN=" + node);
+    }
+
+    public String ownPem() throws IOException {
+        try {
+            return Pem.block("CERTIFICATE", own().getEncoded());
+        } catch (CertificateException e) {
+            throw new IOException(e);
+        }
     }
 
     public String authoritiesPem() throws IOException {
@@ -172,6 +191,10 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
      * key store that never leaves memory, which together take most of a second at every start.
      */
     SSLContext context() {
+        return context(UnaryOperator.identity());
+    }
+
+    SSLContext context(UnaryOperator<KeyManager> chooser) {
         try {
             char[] noPassword = {};
             KeyStore own = emptyStore();
@@ -185,7 +208,7 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(trusted);
             SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
-            context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+            context.init(new KeyManager[] {chooser.apply(keys.getKeyManagers()[0])}, trust.getTrustManagers(), null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw new BadInputException("tls: " + e.getMessage(), e);

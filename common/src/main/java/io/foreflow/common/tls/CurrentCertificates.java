@@ -2,11 +2,14 @@ package io.foreflow.common.tls;
 
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Decides how much of a running node's changed files it takes up. The authority's file and the node's own pair are judged
  * apart, so that a fault in one never keeps out the other. A shut-out or the dropping of an authority is never undone,
- * since a file that undoes one is stale or cut. Owned by one thread.
+ * since a file that undoes one is stale or cut. It locks itself, but never while it reads a file.
  */
 final class CurrentCertificates {
     private final TlsFiles files;
@@ -24,8 +27,8 @@ final class CurrentCertificates {
     private KnownShutOuts known;
     private Certificates held;
 
-    /** The files' texts when they were last found to be sound and in use. Judging them checks signatures, which takes milliseconds. */
-    private Optional<List<String>> settledTexts = Optional.empty();
+    /** The files when they were last found to be sound and in use. Judging them checks signatures, which takes milliseconds. */
+    private Map<Path, Pem> settled = Map.of();
 
     /** {@code subject} is the name that a new certificate must have, such as CN=agent7. */
     CurrentCertificates(Certificates first, String subject) {
@@ -39,9 +42,9 @@ final class CurrentCertificates {
      * For a start. What the node refused when it last ran stays refused. An unrelated authority is taken up only together
      * with a certificate that it has signed.
      */
-    Certificates resume(AcceptedTrust.Memory earlier, Consumer<String> faults) {
+    synchronized Certificates resume(AcceptedTrust.Memory earlier, Consumer<String> faults) {
         Certificates found = held;
-        settledTexts = Optional.empty();
+        settled = Map.of();
         known = earlier.shutOuts();
         dropped.addAll(earlier.dropped());
         held = found.trusting(new Trust(earlier.trusted(), known.addTo(Set.of(), earlier.trusted())));
@@ -67,32 +70,47 @@ final class CurrentCertificates {
         return held.trusting(new Trust(held.trust().authorities(), file.shutOuts()));
     }
 
-    AcceptedTrust.Memory memory() {
+    synchronized Certificates held() {
+        return held;
+    }
+
+    synchronized AcceptedTrust.Memory memory() {
         return new AcceptedTrust.Memory(held.trust().authorities(), Set.copyOf(dropped), known);
     }
 
     /** {@code faults} is told why something was not taken up. */
     Certificates reread(Instant now, Consumer<String> faults) {
-        Optional<List<String>> texts = tolerate(
-                () -> List.of(Pem.textOf(files.authority()), Pem.textOf(files.certificate()), Pem.textOf(files.key())),
-                fault -> {});
-        if (texts.isEmpty() || !texts.equals(settledTexts)) {
+        Map<Path, Pem> read = new HashMap<>();
+        for (Path file : List.of(files.authority(), files.certificate(), files.key())) {
+            tolerate(() -> Pem.read(file), faults).ifPresent(pem -> read.put(file, pem));
+        }
+        return takeUpIfChanged(read, now, faults);
+    }
+
+    private synchronized Certificates takeUpIfChanged(Map<Path, Pem> read, Instant now, Consumer<String> faults) {
+        if (!read.equals(settled)) {
             Certificates before = held;
             List<String> found = new ArrayList<>();
-            takeUpFiles(now, found::add);
+            takeUp(read, now, found::add);
             found.forEach(faults);
-            settledTexts = texts.filter(read -> found.isEmpty() && held.equals(before));
+            settled = found.isEmpty() && held.equals(before) ? read : Map.of();
         }
         return held;
     }
 
-    private void takeUpFiles(Instant now, Consumer<String> faults) {
-        Trust trust = tolerate(() -> judge(Trust.read(files.authority()), faults), faults)
+    private void takeUp(Map<Path, Pem> read, Instant now, Consumer<String> faults) {
+        Trust trust = Optional.ofNullable(read.get(files.authority()))
+                .flatMap(authority -> tolerate(() -> Trust.of(authority), faults))
+                .map(file -> judge(file, faults))
                 .orElse(held.trust());
         Certificates ownPair = held.trusting(trust);
-        Certificates next = tolerate(() -> Certificates.readPair(files, trust), faults)
-                .filter(pair -> pair.equals(ownPair) || isSound(pair, now, faults))
-                .orElse(ownPair);
+        Pem certificate = read.get(files.certificate());
+        Pem key = read.get(files.key());
+        Certificates next = certificate == null || key == null
+                ? ownPair
+                : tolerate(() -> new Certificates(files, certificate.certificates(), key.key(), trust), faults)
+                        .filter(pair -> pair.equals(ownPair) || isSound(pair, now, faults))
+                        .orElse(ownPair);
         if (held.isSigned() && !next.isSigned()) {
             faults.accept(files.certificate() + " is not signed by " + files.authority());
         }

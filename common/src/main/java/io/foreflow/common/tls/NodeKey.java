@@ -14,6 +14,7 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /** A key that a node makes for itself, and that never leaves it. It takes only the JDK, so an agent loads no Bouncy Castle. */
 public record NodeKey(PublicKey publicKey, PrivateKey privateKey) {
@@ -36,6 +37,17 @@ public record NodeKey(PublicKey publicKey, PrivateKey privateKey) {
         }
         Pem pem = Pem.read(file);
         return new NodeKey(pem.publicKey(), pem.key());
+    }
+
+    /** The same, but it also replaces a damaged file, as a power cut or a full disk leaves of a copy. */
+    public static NodeKey inOrAnew(Path file) throws IOException {
+        try {
+            return in(file);
+        } catch (BadInputException damage) {
+            LoggerFactory.getLogger(NodeKey.class).warn("Making a new key, since {}", damage.getMessage());
+            Files.delete(file);
+            return in(file);
+        }
     }
 
     /** The encoded public key, if it has signed the message. */
@@ -79,7 +91,7 @@ public record NodeKey(PublicKey publicKey, PrivateKey privateKey) {
         };
     }
 
-    private static boolean hasSigned(PublicKey key, byte[] message, byte[] signature) {
+    public static boolean hasSigned(PublicKey key, byte[] message, byte[] signature) {
         try {
             Signature verifier = Signature.getInstance(signatureFor(key.getAlgorithm()));
             verifier.initVerify(key);

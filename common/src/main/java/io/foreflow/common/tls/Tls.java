@@ -22,11 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.BadPaddingException;
 import javax.net.ssl.SSLContext;
@@ -55,19 +55,24 @@ public final class Tls {
 
     private static final int SAVE_MILLIS = 250;
 
-    /** @param contexts by the further authorities that each trusts */
-    private record Loaded(
-            Certificates certificates, Certificates.Expiry expiry, Map<List<X509Certificate>, SSLContext> contexts) {
+    /** @param former empty, or a {@link FormerCertificate} */
+    private record Purpose(List<X509Certificate> alsoTrusted, List<X509Certificate> former) {
+        static final Purpose USUAL = new Purpose(List.of(), List.of());
+    }
+
+    private record Loaded(Certificates certificates, Certificates.Expiry expiry, Map<Purpose, SSLContext> contexts) {
         Loaded(Certificates certificates) {
             this(
                     certificates,
                     certificates.expiry(),
-                    new ConcurrentHashMap<>(Map.of(List.of(), certificates.context())));
+                    new ConcurrentHashMap<>(Map.of(Purpose.USUAL, certificates.context())));
         }
 
-        SSLContext context(List<X509Certificate> alsoTrusted) {
-            return contexts.computeIfAbsent(
-                    alsoTrusted, others -> certificates.alsoTrusting(others).context());
+        SSLContext context(Purpose wanted) {
+            return contexts.computeIfAbsent(wanted, purpose -> certificates
+                    .alsoTrusting(purpose.alsoTrusted)
+                    .context(usual ->
+                            purpose.former.isEmpty() ? usual : new FormerCertificate(certificates, purpose.former)));
         }
     }
 
@@ -78,6 +83,7 @@ public final class Tls {
     private final Map<String, Instant> warned = new ConcurrentHashMap<>();
 
     private volatile Loaded loaded;
+    private volatile List<X509Certificate> former = List.of();
     private volatile Gate gate = Gate.OPEN;
     private volatile AcceptedTrust.Memory memory;
 
@@ -124,13 +130,12 @@ public final class Tls {
                 : Optional.of(AcceptedTrust.format(known.map(own::and).orElse(own)));
     }
 
-    /** Refuses all that another node does, from when this returns. */
+    /** Refuses all that another node does, from when this returns. It waits for no disk. */
     public void learnTrust(String shared) {
         AcceptedTrust.parse(shared)
                 .filter(others -> !memory.covers(others))
-                .ifPresent(others -> CompletableFuture.runAsync(
-                                () -> take(current.resume(current.memory().and(others), this::keepOld)), RELOADER)
-                        .join());
+                .ifPresent(
+                        others -> change(() -> current.resume(current.memory().and(others), this::keepOld)));
     }
 
     public void guardBy(Gate next) {
@@ -147,7 +152,8 @@ public final class Tls {
     /** A certificate names a node and not a host, so {@code Network.isFrom} takes the place of the host name check. */
     public void secure(
             Channel channel, boolean asServer, Executor handshakes, Gate.Door door, List<X509Certificate> alsoTrusted) {
-        SSLEngine engine = loaded.context(alsoTrusted).createSSLEngine();
+        SSLEngine engine = loaded.context(new Purpose(alsoTrusted, door == Gate.Door.ROSTER ? former : List.of()))
+                .createSSLEngine();
         engine.setUseClientMode(!asServer);
         engine.setNeedClientAuth(true);
         engine.setEnabledProtocols(new String[] {PROTOCOL});
@@ -162,20 +168,22 @@ public final class Tls {
     }
 
     private void keep(AcceptedTrust copy) {
-        copy.loadLate().ifPresent(earlier -> CompletableFuture.runAsync(
-                        () -> take(resume(earlier.and(current.memory()), copy)), RELOADER)
-                .join());
+        copy.loadLate().ifPresent(earlier -> change(() -> resume(earlier.and(current.memory()), copy)));
         copy.save(memory);
     }
 
     private void reload() {
-        take(current.reread(Instant.now(), this::keepOld));
+        former = FormerCertificate.find(current.reread(Instant.now(), this::keepOld));
+        change(current::held);
     }
 
-    private void take(Certificates fresh) {
-        memory = current.memory();
-        if (!fresh.equals(certificates())) {
-            adopt(fresh);
+    private void change(Supplier<Certificates> step) {
+        synchronized (current) {
+            Certificates fresh = step.get();
+            if (!fresh.equals(certificates())) {
+                adopt(fresh);
+            }
+            memory = current.memory();
         }
         warnOfExpiry();
     }

@@ -15,6 +15,11 @@ public record TlsFiles(
     /** The name of the authority's own files. */
     public static final String AUTHORITY = "authority";
 
+    /** Where a controller keeps the certificate that it had from the authority before. */
+    public Path formerCertificate() {
+        return certificate.resolveSibling(certificate.getFileName() + ".former");
+    }
+
     /** Where a node's files are, among those that an authority has issued. */
     public static TlsFiles in(Path directory, String name) {
         return new TlsFiles(

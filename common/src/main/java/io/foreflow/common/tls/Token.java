@@ -13,7 +13,26 @@ import java.util.List;
 public final class Token {
     public static final String SUBJECT = "CN=token";
 
+    private static final String AFTER_VOIDING = "urn:foreflow:after-voiding:";
+
     private Token() {}
+
+    /** The alternative name by which a token or a host's certificate says that it was made after this voiding. */
+    public static String nameAfter(long voiding) {
+        return AFTER_VOIDING + voiding;
+    }
+
+    /**
+     * The highest number of a voiding that leaves it good. Helm's tokens cannot name one. So that they can go by their dates, no
+     * voiding has a lower number than its second since 1970.
+     */
+    public static long voidingsOutlasted(X509Certificate credential) {
+        return Certificates.namesIn(credential).stream()
+                .filter(name -> name.startsWith(AFTER_VOIDING))
+                .map(name -> Long.parseLong(name.substring(AFTER_VOIDING.length())))
+                .findFirst()
+                .orElseGet(() -> credential.getNotBefore().toInstant().getEpochSecond() - 1);
+    }
 
     public static Certificates read(Path file) throws IOException {
         Pem pem = Pem.read(file);

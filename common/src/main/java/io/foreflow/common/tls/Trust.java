@@ -12,7 +12,10 @@ import java.util.List;
  */
 public record Trust(List<X509Certificate> authorities, ShutOuts shutOuts) {
     public static Trust read(Path file) throws IOException {
-        Pem pem = Pem.read(file);
+        return of(Pem.read(file));
+    }
+
+    static Trust of(Pem pem) {
         return new Trust(pem.certificates(), ShutOuts.read(pem));
     }
 

@@ -5,61 +5,58 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Chores;
-import io.foreflow.common.model.HadoopRacks;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
+import io.foreflow.protocol.roster.JoinedFiles.Copy;
+import io.foreflow.protocol.roster.Whereabouts.Place;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.RosterQuestion;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A host's side of joining. Asking again and again also keeps it in service, renews its certificate and tells it of other hosts. */
+/**
+ * A host's side of joining. Asking again and again also keeps it in service, renews its certificate and tells it of other hosts.
+ * That is how it hears of shut-outs, so once it has joined, no question waits for a disk, a name server or a script.
+ */
 public final class Enrolment {
     private static final Duration RETRY_MAX = Duration.ofSeconds(5);
-    private static final int NO_NUMBER = Integer.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
 
     private final JoinSettings settings;
-    private final List<Address> controllers;
-    private final BiFunction<String, String, Optional<String>> racks;
-    private final JoinedFiles files;
     private final RosterClient client;
+    private final Whereabouts whereabouts;
+    private final Errand saving = new Errand("roster-copy", "Keeping a copy of the roster", this::saveNewest);
+    private final Errand looking = new Errand("roster-place", "Finding this host's address and rack", this::lookAround);
+    private volatile JoinedFiles files;
+    private volatile Copy newest;
 
-    /** So that a disk which hangs or is full does not have the host retired. Only the newest copy waits. */
-    private final Executor saver = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(1),
-            new DefaultThreadFactory("roster-copy", true),
-            new ThreadPoolExecutor.DiscardOldestPolicy());
+    /** What the disk is known to hold. */
+    private volatile Copy saved;
 
-    private final Runnable saving = Chores.guarded("Keeping a copy of the roster", this::saveNewest);
-    private volatile Roster newest = Roster.EMPTY;
-    private Optional<Claim> claim = Optional.empty();
-    /** What the copy on disk is known to hold. */
-    private volatile Roster saved;
+    /** A restart would forget whatever has not been saved. */
+    private volatile Runnable onceSaved = () -> {};
+
+    private volatile Optional<String> rivalry = Optional.empty();
+
+    /** The certificate in whose place the newest copy's is shown, until the node has read that from its file. */
+    private Optional<X509Certificate> replaced = Optional.empty();
 
     private Roster followed;
-    private int host;
 
     /** @param racks gives the rack of a name and an address, if the settings have none */
     public Enrolment(
@@ -68,12 +65,12 @@ public final class Enrolment {
             List<Address> controllers,
             BiFunction<String, String, Optional<String>> racks) {
         this.settings = settings;
-        this.controllers = controllers;
-        this.racks = racks;
+        this.whereabouts = new Whereabouts(settings, controllers, racks, Whereabouts.Addresses.OF_THIS_MACHINE);
         this.files = settings.filesIn(state);
-        this.followed = files.loadRoster();
-        this.saved = followed;
-        this.client = new RosterClient(controllers, followed);
+        this.saved = files.load();
+        this.newest = saved;
+        this.followed = saved.roster();
+        this.client = new RosterClient(controllers, followed, saved.term());
     }
 
     /** Returns the topology to start with: at once if this host has joined before, and otherwise once a leader has taken it. */
@@ -81,63 +78,135 @@ public final class Enrolment {
         String lastCause = "";
         for (long millis = 250; !hasJoined(); millis = Math.min(2 * millis, RETRY_MAX.toMillis())) {
             try {
-                if (host == NO_NUMBER) {
-                    ask(settings.readCredentials());
-                } else {
-                    askAsMember(Certificates.read(files.tls()));
-                }
-                followed = client.roster();
-            } catch (IOException e) {
+                enrol();
+            } catch (IOException | BadInputException e) {
                 if (!lastCause.equals(e.getMessage())) {
                     lastCause = String.valueOf(e.getMessage());
                     LOG.warn("Waiting to join: {}", lastCause);
                 }
                 Thread.sleep(ThreadLocalRandom.current().nextLong(millis / 2, millis));
             }
+            files = settings.filesIn(files.directory());
         }
+        followed = saved.roster();
         return followed.topology();
     }
 
     /**
-     * Both listeners are called on a thread of their own.
+     * Both listeners are called on threads of their own.
      *
-     * @param restart is called if this host gets another number, or if numbers mean other racks than they did
+     * @param guide the controller whose lease this host holds, or -1
+     * @param restart is called if this host gets another number or needs to, or if numbers mean other racks than they did
      */
-    public RosterWatch follow(Network network, Consumer<Topology> changed, Runnable restart) {
-        return new RosterWatch(
-                        network, client, () -> keepUp(network.certificates().orElseThrow(), changed, restart))
+    public RosterWatch follow(Network network, IntSupplier guide, Consumer<Topology> changed, Runnable restart) {
+        Chores.Step step = () -> {
+            Certificates own = network.certificates().orElseThrow();
+            looking.send();
+            try {
+                ask(own, guide.getAsInt() < 0);
+                rivalry.ifPresent(cause -> restartIfRenamed(restart));
+                keepUp(own, changed, restart);
+            } catch (RosterClient.RefusedException e) {
+                restartIfRenamed(restart);
+                listen(own);
+                throw e;
+            } finally {
+                saving.send();
+            }
+        };
+        return new RosterWatch(network, client, guide, step, () -> rivalry.or(saving::failure)
+                        .or(looking::failure))
                 .start();
     }
 
-    private void keepUp(Certificates own, Consumer<Topology> changed, Runnable restart) throws IOException {
-        askAsMember(own);
-        Roster next = client.roster();
+    private boolean hasJoined() {
+        return files.findNumber()
+                .filter(host -> host < saved.roster().members().size())
+                .isPresent();
+    }
+
+    private void enrol() throws IOException {
+        Claim.Builder claim = claim(files.key(), whereabouts.lookAfresh(files.name(), client.roster()))
+                .setUnguided(true);
+        String certificate = files.findNumber().isPresent()
+                ? askAsMember(Certificates.read(files.tls()), claim)
+                : askAsNewcomer(claim, "");
+        newest = new Copy(client.roster(), client.term(), certificate);
+        saveNewest();
+    }
+
+    private void ask(Certificates own, boolean unguided) throws IOException {
+        String unread = replaced.equals(Optional.of(own.own())) ? newest.certificate() : "";
+        Certificates shown = unread.isEmpty() ? own : renewed(own, unread);
+        Optional<Place> found = whereabouts.last();
+        Member listed = client.roster().numberedBy(shown.own()).orElse(Member.getDefaultInstance());
+        Claim.Builder claim = claim(
+                new NodeKey(own.own().getPublicKey(), own.key()),
+                found.orElse(new Place(listed.getAddress(), listed.getRackName())));
+        String given = askAsMember(shown, claim.setRemembered(found.isEmpty()).setUnguided(unguided));
+        // A leader whose clock is far behind signs certificates that have expired.
+        boolean takesIt = !given.isEmpty() && (isGood(renewed(own, given)) || !isGood(shown));
+        replaced = Optional.of(own.own());
+        newest = new Copy(client.roster(), client.term(), takesIt ? given : unread);
+        rivalry = client.rivalry();
+    }
+
+    /** A host whose claim is refused may still read the roster. */
+    private void listen(Certificates own) {
+        try {
+            client.ask(own, RosterQuestion.newBuilder());
+        } catch (IOException e) {
+            LOG.debug("Cannot read the roster either: {}", e.getMessage());
+        }
+    }
+
+    private Certificates renewed(Certificates own, String certificate) {
+        return own.with(
+                Certificates.parse(certificate),
+                Certificates.parse(client.roster().charter().getAuthorities()));
+    }
+
+    private static boolean isGood(Certificates pair) {
+        return pair.findFault(Instant.now()).isEmpty();
+    }
+
+    private void keepUp(Certificates own, Consumer<Topology> changed, Runnable restart) {
+        Roster next = newest.roster();
         boolean differs = !next.equals(followed);
-        if (next.objectionTo(own.own()).isPresent() || (differs && !keepsRacks(next))) {
-            files.save(next, "");
-            LOG.warn("Stopping, to be started again: the roster now numbers this host, or the racks, differently");
-            restart.run();
-            return;
-        }
-        if (!next.equals(saved)) {
-            newest = next;
-            saver.execute(saving);
-        }
-        if (differs) {
+        boolean isRenumbered =
+                !newest.certificate().isEmpty() && next.objectionTo(own.own()).isPresent();
+        if (isRenumbered || (differs && !keepsRacks(next))) {
+            onceSaved = () -> {
+                LOG.warn("Stopping, to be started again: the roster now numbers this host, or the racks, differently");
+                restart.run();
+            };
+        } else if (differs) {
             changed.accept(next.topology());
             followed = next;
         }
     }
 
-    private void saveNewest() {
-        Roster roster = newest;
-        files.save(roster, "");
-        saved = roster;
+    /** A machine that is made from an image often gets its own name only after its agent has started. */
+    private void restartIfRenamed(Runnable restart) {
+        String name = settings.filesIn(files.directory()).name();
+        if (!name.equals(files.name())) {
+            LOG.warn("Stopping, to be started again: this machine is now named {}", name);
+            restart.run();
+        }
     }
 
-    private boolean hasJoined() {
-        host = files.findNumber().orElse(NO_NUMBER);
-        return host < followed.members().size();
+    private void lookAround() throws IOException {
+        whereabouts.look(files.name(), newest.roster());
+    }
+
+    private void saveNewest() {
+        Runnable then = onceSaved;
+        Copy copy = newest;
+        if (!copy.equals(saved)) {
+            files.save(copy);
+            saved = copy;
+        }
+        then.run();
     }
 
     /** It may not, once the log has gone back. */
@@ -149,40 +218,30 @@ public final class Enrolment {
     }
 
     /** A host that was long away may have a certificate which has expired, or whose authority has gone. */
-    private void askAsMember(Certificates own) throws IOException {
+    private String askAsMember(Certificates own, Claim.Builder claim) throws IOException {
         try {
-            ask(own);
+            return client.ask(own, RosterQuestion.newBuilder().setClaim(claim));
         } catch (IOException asMember) {
             try {
-                ask(settings.readCredentials());
+                return askAsNewcomer(claim, own.ownPem());
             } catch (IOException | BadInputException asNewcomer) {
                 throw asMember;
             }
         }
     }
 
-    private void ask(Certificates as) throws IOException {
-        if (claim.isEmpty()) {
-            claim = Optional.of(describe());
-        }
-        String certificate = client.ask(as, RosterQuestion.newBuilder().setClaim(claim.get()));
-        if (!certificate.isEmpty()) {
-            files.save(client.roster(), certificate);
-        }
+    private String askAsNewcomer(Claim.Builder claim, String witness) throws IOException {
+        return client.ask(
+                settings.readCredentials(),
+                RosterQuestion.newBuilder().setClaim(claim).setWitness(witness));
     }
 
-    private Claim describe() throws IOException {
-        String name = files.name();
-        String address =
-                settings.address().isPresent() ? settings.address().get() : ThisMachine.addressOf(name, controllers);
-        NodeKey key = files.key();
+    private Claim.Builder claim(NodeKey key, Place place) {
         return Claim.newBuilder()
-                .setName(name)
-                .setAddress(address)
-                .setRackName(
-                        settings.rack().or(() -> racks.apply(name, address)).orElse(HadoopRacks.DEFAULT))
+                .setName(files.name())
+                .setAddress(place.address())
+                .setRackName(place.rack())
                 .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
-                .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8))))
-                .build();
+                .setSignature(ByteString.copyFrom(key.sign(files.name().getBytes(UTF_8))));
     }
 }

@@ -1,6 +1,7 @@
 package io.foreflow.protocol.roster;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.DiskAccess;
 import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.common.tls.Certificates;
@@ -28,6 +29,8 @@ public record JoinSettings(
 
         @Setting("Its rack's name. By default `FOREFLOW_RACK`, or what Hadoop's topology table or script says.")
         Optional<String> rack) {
+    private static final int READ_SECONDS = 2;
+
     public JoinSettings {
         if (token.isPresent() == site.isPresent()) {
             throw new IllegalArgumentException("join needs either 'token' or 'site'");
@@ -44,7 +47,9 @@ public record JoinSettings(
     /** Reads the files at each call, since they may be replaced while a host waits. */
     Certificates readCredentials() {
         try {
-            return site.isPresent() ? Certificates.read(site.get()) : Token.read(token.orElseThrow());
+            return DiskAccess.within(
+                    READ_SECONDS,
+                    () -> site.isPresent() ? Certificates.read(site.get()) : Token.read(token.orElseThrow()));
         } catch (IOException e) {
             throw BadInputException.ofFile("join: cannot read the token", e);
         }

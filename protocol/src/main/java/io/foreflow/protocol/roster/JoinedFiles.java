@@ -21,6 +21,14 @@ import java.util.Optional;
  * filed under its name, so a machine that is made from an image of another joins as itself.
  */
 public record JoinedFiles(Path directory, String name) {
+    /**
+     * @param term of the leader that it is from
+     * @param certificate empty unless the host has a new one
+     */
+    record Copy(Roster roster, int term, String certificate) {
+        static final Copy NONE = new Copy(Roster.EMPTY, 0, "");
+    }
+
     public TlsFiles tls() {
         return TlsFiles.in(directory, "host-" + name);
     }
@@ -46,50 +54,54 @@ public record JoinedFiles(Path directory, String name) {
     }
 
     private Optional<Topology> findTopology() {
-        return Optional.of(loadRoster()).filter(copy -> copy.version() > 0).map(Roster::topology);
+        return Optional.of(load().roster()).filter(copy -> copy.version() > 0).map(Roster::topology);
     }
 
     /** Empty until it has joined, or if a file is damaged. */
     public Optional<Integer> findNumber() {
         try {
-            return Certificates.nodeOf(Certificates.read(tls()).own()).map(NodeId::index);
+            Certificates pair = Certificates.read(tls());
+            return Certificates.nodeOf(pair.own())
+                    .filter(node -> Certificates.fits(pair.key(), pair.own()))
+                    .map(NodeId::index);
         } catch (BadInputException e) {
             return Optional.empty();
         }
     }
 
     /** Empty if there is no sound copy. */
-    Roster loadRoster() {
+    Copy load() {
         try {
             RosterAnswer copy = RosterAnswer.parseFrom(Files.readAllBytes(rosterFile()));
             Roster roster = Roster.EMPTY.with(copy.getChange());
-            return roster.checksum() == copy.getChecksum() ? roster : Roster.EMPTY;
+            return roster.checksum() == copy.getChecksum() ? new Copy(roster, copy.getTerm(), "") : Copy.NONE;
         } catch (IOException e) {
-            return Roster.EMPTY;
+            return Copy.NONE;
         }
     }
 
     NodeKey key() {
         try {
-            return NodeKey.in(tls().key());
+            return NodeKey.inOrAnew(tls().key());
         } catch (IOException e) {
             throw BadInputException.ofFile("state: cannot keep this host's key", e);
         }
     }
 
-    /** @param certificate empty if there is no new one */
-    synchronized void save(Roster roster, String certificate) {
+    void save(Copy copy) {
+        Roster roster = copy.roster();
         try {
             DurableFile.write(
                     rosterFile(),
                     RosterAnswer.newBuilder()
                             .setChange(roster.since(0))
                             .setChecksum(roster.checksum())
+                            .setTerm(copy.term())
                             .build()
                             .toByteArray());
             DurableFile.writePublic(tls().authority(), roster.charter().getAuthorities());
-            if (!certificate.isEmpty()) {
-                DurableFile.writePublic(tls().certificate(), certificate);
+            if (!copy.certificate().isEmpty()) {
+                DurableFile.writePublic(tls().certificate(), copy.certificate());
             }
         } catch (IOException e) {
             throw BadInputException.ofFile("state: cannot write in " + directory, e);

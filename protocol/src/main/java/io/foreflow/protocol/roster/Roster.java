@@ -5,6 +5,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.tls.Certificates;
+import io.foreflow.wire.roster.Bar;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.RosterChange;
@@ -15,6 +16,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -78,22 +80,42 @@ public record Roster(long version, List<Member> members, Charter charter) {
                 .map(node -> members.get(node.index()));
     }
 
-    /** For a key that has been enrolled. */
-    public Member holderOf(PublicKey key) {
+    public Optional<Member> holderOf(PublicKey key) {
         ByteString digest = digestOf(key);
         return members.stream()
                 .filter(member -> member.getKeyDigest().equals(digest))
-                .findFirst()
-                .orElseThrow();
+                .findFirst();
     }
 
+    /** The shut-outs whose names have not been let in since. */
+    public Stream<Bar> standingBars() {
+        return charter.getBarsList().stream().filter(bar -> !bar.getLifted());
+    }
+
+    public boolean barsName(String name) {
+        return standingBars().anyMatch(bar -> bar.getName().equalsIgnoreCase(name));
+    }
+
+    public boolean barsKey(ByteString digest) {
+        return charter.getBarsList().stream()
+                .anyMatch(bar -> bar.getKeyDigestsList().contains(digest));
+    }
+
+    /** Where hosts join by themselves, an agent is admitted only if it is listed with its key. */
     public Optional<String> objectionTo(X509Certificate peer) {
-        return numberedBy(peer).flatMap(member -> {
-            if (!member.getKeyDigest().equals(digestOf(peer.getPublicKey()))) {
-                return Optional.of("is no longer that host");
-            }
-            return member.getState() == Member.State.SHUT_OUT ? Optional.of("has been shut out") : Optional.empty();
-        });
+        ByteString key = digestOf(peer.getPublicKey());
+        Optional<Member> member = numberedBy(peer);
+        if (barsKey(key)) {
+            return Optional.of("has been shut out");
+        } else if (member.isEmpty()) {
+            return Certificates.nodeOf(peer)
+                    .filter(node -> node.role() == NodeId.Role.AGENT
+                            && !charter.getAuthorities().isEmpty())
+                    .map(node -> "is not in the roster");
+        } else if (!member.get().getKeyDigest().equals(key)) {
+            return Optional.of("is no longer that host");
+        }
+        return member.filter(own -> own.getState() == Member.State.SHUT_OUT).map(own -> "has been shut out");
     }
 
     public static ByteString digestOf(PublicKey key) {

@@ -34,6 +34,7 @@ import java.util.Optional;
 public final class RosterClient implements AutoCloseable {
     private static final int CONNECT_MILLIS = 1000;
     private static final int ANSWER_MILLIS = 10_000;
+    private static final int ANSWER_MAX_BYTES = 64 << 20;
 
     /** The leader has answered, and said no. */
     public static final class RefusedException extends IOException {
@@ -44,7 +45,7 @@ public final class RosterClient implements AutoCloseable {
         }
     }
 
-    private record Line(Socket socket, Certificates as) {}
+    private record Line(int controller, Socket bare, Socket socket, Certificates as) {}
 
     private final List<Address> controllers;
     private Roster roster;
@@ -52,9 +53,18 @@ public final class RosterClient implements AutoCloseable {
     private int term;
     private Duration period = Duration.ofSeconds(1);
     private int controller;
-    private Optional<Line> line = Optional.empty();
+    private boolean answered;
+    private String rivalry = "";
+    private volatile Optional<Line> line = Optional.empty();
+    private volatile int leader = -1;
 
     public RosterClient(List<Address> controllers, Roster known) {
+        this(controllers, known, 0);
+    }
+
+    /** @param term of the leader that the copy is from */
+    RosterClient(List<Address> controllers, Roster known, int term) {
+        this.term = term;
         this.controllers = controllers;
         this.roster = known;
         this.checksum = known.checksum();
@@ -76,6 +86,26 @@ public final class RosterClient implements AutoCloseable {
         return roster;
     }
 
+    /** What the last answer said of another machine with the asker's key. */
+    Optional<String> rivalry() {
+        return Optional.of(rivalry).filter(text -> !text.isEmpty());
+    }
+
+    int term() {
+        return term;
+    }
+
+    /** Whether {@link #roster} is a leader's word, and no longer the copy that this began with. */
+    boolean hasBeenAnswered() {
+        return answered;
+    }
+
+    /** Says which controller leads, or -1 if that is unknown, and so ends any wait for another. Safe from any thread. */
+    void turnTo(int leading) {
+        leader = leading;
+        line.filter(open -> leading >= 0 && open.controller != leading).ifPresent(RosterClient::hangUp);
+    }
+
     /** How long the leader last wished its askers to wait. */
     Duration period() {
         return period;
@@ -84,6 +114,11 @@ public final class RosterClient implements AutoCloseable {
     /** Tries each replica once, and first the one that last led. Returns the certificate in the answer, which is mostly empty. */
     public String ask(Certificates as, RosterQuestion.Builder question) throws IOException {
         List<String> causes = new ArrayList<>();
+        int leading = leader;
+        if (leading >= 0 && leading != controller) {
+            close();
+            controller = leading;
+        }
         for (int tries = 0; tries < controllers.size(); tries++) {
             try {
                 return askOne(as, question);
@@ -103,14 +138,17 @@ public final class RosterClient implements AutoCloseable {
 
     @Override
     public void close() {
+        line.ifPresent(RosterClient::hangUp);
+        line = Optional.empty();
+    }
+
+    /** Beneath TLS, which would wait for a reader. */
+    private static void hangUp(Line open) {
         try {
-            if (line.isPresent()) {
-                line.get().socket.close();
-            }
+            open.bare.close();
         } catch (IOException e) {
             // It was broken already.
         }
-        line = Optional.empty();
     }
 
     private String askOne(Certificates as, RosterQuestion.Builder question) throws IOException {
@@ -118,21 +156,24 @@ public final class RosterClient implements AutoCloseable {
             close();
             dial(as);
         }
-        RosterAnswer answer = exchange(question.setVersion(roster.version()).build());
-        if (answer.getChecksum() != checksum) {
-            Roster next = roster.with(answer.getChange());
-            if (next.checksum() != answer.getChecksum()) {
-                // The log has gone back, so this copy is of no version that the leader knows.
-                answer = exchange(question.clone()
-                        .clearVersion()
-                        .clearOrder()
-                        .setLostTerm(term)
-                        .build());
-                next = Roster.EMPTY.with(answer.getChange());
-            }
-            roster = next;
-            checksum = answer.getChecksum();
+        RosterAnswer answer = exchange(
+                question.clone().setVersion(roster.version()).clearWitness().build());
+        boolean differs = answer.getChecksum() != checksum;
+        Roster next = differs ? roster.with(answer.getChange()) : roster;
+        if (answer.getTerm() < term || (differs && next.checksum() != answer.getChecksum())) {
+            // The log has gone back, so this copy is of no version or term that the leader knows.
+            answer = exchange(question.clone()
+                    .clearVersion()
+                    .clearOrder()
+                    .setLostTerm(Math.max(1, term))
+                    .setLostCharter(roster.charter().toBuilder().clearTrust().clearAuthorities())
+                    .build());
+            next = Roster.EMPTY.with(answer.getChange());
         }
+        roster = next;
+        checksum = answer.getChecksum();
+        answered = true;
+        rivalry = answer.getRivalry();
         term = answer.getTerm();
         period = Duration.ofMillis(answer.getPeriodMillis());
         return answer.getCertificate();
@@ -140,12 +181,13 @@ public final class RosterClient implements AutoCloseable {
 
     private void dial(Certificates as) throws IOException {
         Socket socket = new Socket(Proxy.NO_PROXY);
-        line = Optional.of(new Line(socket, as));
+        line = Optional.of(new Line(controller, socket, socket, as));
         socket.connect(controllers.get(controller).resolve(), CONNECT_MILLIS);
         socket.setSoTimeout(ANSWER_MILLIS);
         socket.setTcpNoDelay(true);
         socket.getOutputStream().write(Protocol.ROSTER_GREETING.getBytes(UTF_8));
-        line = Optional.of(new Line(as.secure(socket, new NodeId(NodeId.Role.CONTROLLER, controller)), as));
+        line = Optional.of(
+                new Line(controller, socket, as.secure(socket, new NodeId(NodeId.Role.CONTROLLER, controller)), as));
     }
 
     private RosterAnswer exchange(RosterQuestion question) throws IOException {
@@ -155,7 +197,11 @@ public final class RosterClient implements AutoCloseable {
         question.writeTo(out);
         out.flush();
         DataInputStream in = new DataInputStream(socket.getInputStream());
-        byte[] bytes = new byte[in.readInt()];
+        int length = in.readInt();
+        if (length < 0 || length > ANSWER_MAX_BYTES) {
+            throw new IOException("its answer is too long");
+        }
+        byte[] bytes = new byte[length];
         in.readFully(bytes);
         RosterAnswer answer = RosterAnswer.parseFrom(bytes);
         if (!answer.getRefusal().isEmpty()) {

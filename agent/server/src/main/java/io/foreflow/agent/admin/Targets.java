@@ -10,6 +10,7 @@ import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.StatusClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -88,14 +89,22 @@ public final class Targets {
 
     private List<Integer> chosen(List<Topology.Host> hosts, String source) {
         List<Integer> numbers = IntStream.range(0, hosts.size()).boxed().toList();
+        List<Integer> serving =
+                numbers.stream().filter(number -> !hosts.get(number).retired()).toList();
+        if (all && serving.isEmpty()) {
+            throw new BadInputException(source + " has no host in service");
+        }
+        // A host that has changed its rack is also listed, as retired, in each earlier one.
         return all
-                ? numbers.stream()
-                        .filter(number -> !hosts.get(number).retired())
-                        .toList()
+                ? serving
                 : names.stream()
                         .map(name -> numbers.stream()
-                                .filter(number -> hosts.get(number).name().equals(name))
-                                .reduce((earlier, later) -> later)
+                                .filter(number -> hosts.get(number).name().equalsIgnoreCase(name))
+                                .max(Comparator.comparing((Integer number) ->
+                                                !hosts.get(number).retired())
+                                        .thenComparing(number ->
+                                                hosts.get(number).name().equals(name))
+                                        .thenComparing(Comparator.naturalOrder()))
                                 .orElseThrow(() -> new BadInputException(source + " has no host named " + name)))
                         .toList();
     }

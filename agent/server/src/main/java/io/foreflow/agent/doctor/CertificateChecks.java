@@ -27,9 +27,26 @@ final class CertificateChecks {
     /** In TLS 1.3 a client's handshake ends before the server has judged it, so a refusal comes as a close. */
     private static final long REFUSAL_MILLIS = 500;
 
-    private CertificateChecks() {}
+    private static final String JOIN_AGAIN =
+            "check this host's clock, and give it a new token from 'foreflow token', or a good certificate from the site";
 
-    static void run(TlsFiles files, NodeId node, List<Address> controllers, Instant now, Findings findings) {
+    /** Whether hosts join by themselves, and so renew their own. */
+    private final boolean joins;
+
+    CertificateChecks(boolean joins) {
+        this.joins = joins;
+    }
+
+    /** Whether other nodes, and this host's own agent, would take these files. */
+    static boolean areGood(TlsFiles files, Instant now) {
+        try {
+            return Certificates.read(files).findFault(now).isEmpty();
+        } catch (BadInputException e) {
+            return false;
+        }
+    }
+
+    void run(TlsFiles files, NodeId node, List<Address> controllers, Instant now, Findings findings) {
         try {
             if (checkOwn(Certificates.read(files), node, now, findings)) {
                 greetAll(Network.of(Optional.of(files)), controllers, now, findings);
@@ -44,7 +61,7 @@ final class CertificateChecks {
         }
     }
 
-    private static boolean checkOwn(Certificates certificates, NodeId node, Instant now, Findings findings) {
+    private boolean checkOwn(Certificates certificates, NodeId node, Instant now, Findings findings) {
         String subject = certificates.own().getSubjectX500Principal().getName();
         Optional<String> fault = certificates.findFault(now);
         Certificates.Expiry expiry = certificates.expiry();
@@ -54,7 +71,7 @@ final class CertificateChecks {
                     "use " + node + ".pem and " + node + ".key");
             return false;
         } else if (fault.isPresent()) {
-            findings.fail(fault.get(), howToRenew(node));
+            findings.fail(fault.get(), joins ? JOIN_AGAIN : howToRenew(node));
             return false;
         } else if (Certificates.isNear(expiry.time(), now)) {
             findings.warn(expiry.file() + " is valid until " + expiry.time(), howToRenew(node));
@@ -64,7 +81,7 @@ final class CertificateChecks {
         return true;
     }
 
-    private static void greetAll(Network network, List<Address> controllers, Instant now, Findings findings)
+    private void greetAll(Network network, List<Address> controllers, Instant now, Findings findings)
             throws IOException {
         EventLoopGroup loop = Network.eventLoops("doctor", 1);
         try {
@@ -76,7 +93,7 @@ final class CertificateChecks {
         }
     }
 
-    private static void greet(
+    private void greet(
             Network network, EventLoopGroup loop, NodeId controller, Address address, Instant now, Findings findings)
             throws IOException {
         AtomicReference<String> failure = new AtomicReference<>("it closed the connection");
@@ -104,7 +121,9 @@ final class CertificateChecks {
         if (channel.closeFuture().awaitUninterruptibly(REFUSAL_MILLIS) || !greeted) {
             findings.fail(
                     controller + " at " + address + " and this host do not accept each other (" + failure.get() + ")",
-                    "give both the same authority.pem, and certificates that it has signed and not shut out");
+                    joins
+                            ? "see in 'foreflow hosts' whether this host is shut out. If not, " + JOIN_AGAIN
+                            : "give both the same authority.pem, and certificates that it has signed and not shut out");
             return;
         }
         X509Certificate theirs = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
@@ -116,7 +135,9 @@ final class CertificateChecks {
         }
     }
 
-    private static String howToRenew(NodeId node) {
-        return "run 'foreflow certs --renew " + node + "' where the authority is, and copy the new files";
+    private String howToRenew(NodeId node) {
+        return joins
+                ? "it should have renewed itself, so read in the log of " + node + " why it has not"
+                : "run 'foreflow certs --renew " + node + "' where the authority is, and copy the new files";
     }
 }

@@ -60,14 +60,13 @@ public final class DoctorCommand implements Callable<Integer> {
     private static Findings examineMember(AgentConfig config, FileChecks.Kernel kernel, Instant now) {
         Findings findings = new Findings();
         Topology topology = config.readTopology();
-        new PortChecks(config, findings).run(topology);
+        new PortChecks(config, findings).run(topology, now);
         new MarkChecks(topology, config.host(), findings).run();
         FrameworkSettings framework = config.findFramework();
         FileChecks fileChecks = new FileChecks(findings, kernel);
         fileChecks.run(framework, config);
-        config.tls()
-                .ifPresent(files -> CertificateChecks.run(
-                        files, new NodeId(NodeId.Role.AGENT, config.host()), config.controllers(), now, findings));
+        config.tls().ifPresent(files -> new CertificateChecks(config.join().isPresent())
+                .run(files, new NodeId(NodeId.Role.AGENT, config.host()), config.controllers(), now, findings));
         Optional<FrameworkConf> conf = config.readFrameworkConf();
         JsonNode status = new RunningAgent(config, findings).ask("/api/status");
         if (status.isMissingNode()) {

@@ -11,6 +11,7 @@ import io.foreflow.protocol.Greeting;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,9 +19,11 @@ import java.util.List;
 record PortChecks(AgentConfig config, Findings findings) {
     private static final int CONNECT_MILLIS = 500;
 
-    void run(Topology topology) {
+    void run(Topology topology, Instant now) {
         checkTopology(topology);
-        if (!new RunningAgent(config, findings).check()) {
+        // With a bad certificate the agent cannot be asked, and may be the port's holder.
+        if (!new RunningAgent(config, findings).check()
+                && config.tls().stream().allMatch(files -> CertificateChecks.areGood(files, now))) {
             config.status().ifPresent(this::checkFree);
         }
         config.controllers().forEach(this::checkController);

@@ -43,17 +43,14 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
         return enrolment.isPresent() ? TopologySummary.getDefaultInstance() : ControllerAccess.summarise(topology);
     }
 
-    void follow(Network network, IntSupplier guide, Consumer<Topology> changed, Problems problems) {
-        follow(network, changed, problems);
-    }
-
     /** Call it before the agent opens a port. The listener is called on a thread of its own. */
-    void follow(Network network, Consumer<Topology> changed, Problems problems) {
+    void follow(Network network, IntSupplier guide, Consumer<Topology> changed, Problems problems) {
         if (enrolment.isPresent()) {
-            RosterWatch watch = enrolment.get().follow(network, changed, () -> System.exit(ListenException.TRY_AGAIN));
+            RosterWatch watch =
+                    enrolment.get().follow(network, guide, changed, () -> System.exit(ListenException.TRY_AGAIN));
             problems.watch("This host cannot stay in the cluster", watch::refusal);
         } else {
-            RosterWatch.start(network, config.controllers());
+            RosterWatch.start(network, config.controllers(), guide);
             TopologyWatch watch =
                     new TopologyWatch(config.topology().orElseThrow(), first, new AcceptedTopology(config.state()));
             watch.start(changed);

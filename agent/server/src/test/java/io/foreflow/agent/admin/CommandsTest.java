@@ -71,6 +71,18 @@ class CommandsTest {
     }
 
     @Test
+    void aNameInAnyLetterCaseMeansTheEntryThatIsInService() throws IOException {
+        listen();
+        host.write("topology.yaml", """
+                uplink: 1Gbit/s
+                hosts: [{name: a, address: 127.0.0.1, rack: 0}, {name: a, address: 127.0.0.1, rack: 1, retired: true}]""");
+
+        setMode("--host", "A");
+
+        assertThat(orders).map(query -> query.get("host")).containsExactly("0");
+    }
+
+    @Test
     void soIsOneWithAnotherHostsCertificateWhateverItSays() throws IOException {
         Path certificates = Files.createDirectory(host.directory.resolve("certs"));
         Authority authority = Authority.in(certificates);

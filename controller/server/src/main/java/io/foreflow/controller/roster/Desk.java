@@ -10,6 +10,8 @@ import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.Token;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
 import io.foreflow.wire.roster.RosterChange;
@@ -17,7 +19,7 @@ import io.foreflow.wire.roster.RosterQuestion;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +39,11 @@ final class Desk {
 
     private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
 
-    private final RosterReplica replica;
+    private final RosterLog replica;
     private final Network network;
     private final IntSupplier askers;
+    private final InstantSource clock;
+    private final Rivals rivals = new Rivals();
 
     /** Empty in a cluster with a topology file, whose roster has only who is shut out. */
     private final Optional<Signing> signing;
@@ -51,7 +55,8 @@ final class Desk {
     private long summedVersion = -1;
     private int checksum;
 
-    Desk(RosterReplica replica, Network network, Optional<Signing> signing, IntSupplier askers) {
+    Desk(RosterLog replica, Network network, Optional<Signing> signing, IntSupplier askers, InstantSource clock) {
+        this.clock = clock;
         this.askers = askers;
         this.replica = replica;
         this.network = network;
@@ -71,9 +76,9 @@ final class Desk {
             if (!takeOffice()) {
                 return answer.build();
             }
-            String certificate = serve(question, asker);
+            RosterAnswer own = serve(question, asker);
             if (outlastsLoss(question, asker)) {
-                answer.setCertificate(certificate);
+                answer.mergeFrom(own);
                 Roster roster = replica.roster();
                 checksum = roster.version() == summedVersion ? checksum : roster.checksum();
                 summedVersion = roster.version();
@@ -122,25 +127,38 @@ final class Desk {
         if (question.getLostTerm() == 0) {
             return true;
         }
+        Certificates trusted = network.certificates().orElseThrow();
+        Charter lost = question.getLostCharter();
+        if (trusted.trust().authorities().stream().anyMatch(authority -> Signing.isSealedBy(lost, authority))) {
+            commit(rules().restore(lost));
+        }
+        Optional<NodeId> witness = Certificates.nodeOf(asker).or(() -> findFormerHost(question, asker, trusted));
+        if (witness.isEmpty()) {
+            return true;
+        }
         if (lossTerm != term) {
             replica.recordLoss(term);
             lossTerm = term;
             LOG.error(
-                    "The roster has gone back, as when most controllers' disks are lost or restored. Hosts join again by themselves."
-                            + " Repeat any 'foreflow hosts --shut-out' or '--void-tokens' that may have been lost");
+                    "The roster has gone back, as when most controllers' disks are lost or restored. Hosts join again by themselves,"
+                            + " and give back the shut-outs that they had heard of. Check those with 'foreflow hosts'");
         }
-        // A host whose own certificate has just failed asks with its token.
-        NodeId witness = Certificates.nodeOf(asker)
-                .orElseGet(() -> new NodeId(
-                        NodeId.Role.AGENT,
-                        replica.roster()
-                                .holderOf(RosterRules.keyOf(question.getClaim(), asker))
-                                .getNumber()));
-        return !replica.leaveBehind(term, witness, question.getLostTerm() + UNHEARD_TERMS_MAX);
+        return !replica.leaveBehind(term, witness.get(), question.getLostTerm() + UNHEARD_TERMS_MAX);
     }
 
-    /** Returns the asker's new certificate, if it gets one. */
-    private String serve(RosterQuestion question, X509Certificate asker) throws IOException {
+    /** A host whose own certificate has just failed asks with its token. A token alone is no witness of anything. */
+    private static Optional<NodeId> findFormerHost(
+            RosterQuestion question, X509Certificate asker, Certificates trusted) {
+        return Optional.of(question.getWitness())
+                .filter(pem -> !pem.isEmpty())
+                .map(pem -> Certificates.parse(pem).get(0))
+                .filter(own -> trusted.vouchFor(own)
+                        && own.getPublicKey().equals(RosterRules.keyOf(question.getClaim(), asker)))
+                .flatMap(Certificates::nodeOf);
+    }
+
+    /** Returns the part of the answer that is for this asker alone. */
+    private RosterAnswer serve(RosterQuestion question, X509Certificate asker) throws IOException {
         Optional<NodeId> node = Certificates.nodeOf(asker);
         boolean orders = question.getOrder().getWhatCase() != Order.WhatCase.WHAT_NOT_SET;
         require(node.isPresent() || question.hasClaim(), "only the cluster's nodes may read the roster");
@@ -148,7 +166,7 @@ final class Desk {
             require(
                     !orders && !question.hasClaim(),
                     "this cluster's hosts are in a topology file, and do not join by themselves");
-            return "";
+            return RosterAnswer.getDefaultInstance();
         }
         Certificates trusted = network.certificates().orElseThrow();
         require(
@@ -160,23 +178,54 @@ final class Desk {
                     "this takes an operator's certificate");
             commit(rules().obey(question.getOrder()));
         } else if (question.hasClaim()) {
-            commit(rules().enrol(question.getClaim(), asker));
-            heardNanosByName.put(question.getClaim().getName(), System.nanoTime());
-            return signing.get().certify(question.getClaim(), asker, replica.roster(), trusted);
+            return enrol(question.getClaim(), asker, trusted);
         }
         require(replica.roster().objectionTo(asker).isEmpty(), "this certificate is no longer a host's");
-        return "";
+        return RosterAnswer.getDefaultInstance();
+    }
+
+    /** Only the process that holds a serving host's lease moves it to another address, so a copy of its machine cannot. */
+    private RosterAnswer enrol(Claim claim, X509Certificate asker, Certificates trusted) throws IOException {
+        long nowNanos = System.nanoTime();
+        commit(rules().recognise(claim.getName(), asker));
+        Roster roster = replica.roster();
+        Optional<Member> listed = roster.numberedBy(asker)
+                .filter(own -> roster.objectionTo(asker).isEmpty())
+                .or(() -> roster.holderOf(RosterRules.keyOf(claim, asker)));
+        boolean isRival = claim.getUnguided()
+                && listed.filter(own -> own.getState() == Member.State.SERVING
+                                && !own.getAddress().equals(claim.getAddress()))
+                        .isPresent();
+        Claim.Builder believed = claim.toBuilder();
+        listed.filter(own -> isRival || claim.getRemembered())
+                .ifPresent(own -> believed.setAddress(own.getAddress()).setRackName(own.getRackName()));
+        commit(rules().enrol(believed.build(), asker));
+        if (isRival) {
+            rivals.heard(listed.orElseThrow(), claim.getAddress(), nowNanos);
+        } else {
+            heardNanosByName.put(claim.getName(), nowNanos);
+        }
+        return RosterAnswer.newBuilder()
+                .setCertificate(signing.orElseThrow().certify(claim, asker, rules(), trusted))
+                .setRivalry(
+                        listed.map(own -> rivals.describe(own, nowNanos - MISSED_QUESTIONS_MIN * period().toNanos()))
+                                .orElse(""))
+                .build();
     }
 
     private void updateCharter() throws IOException {
-        Charter.Builder charter = replica.roster().charter().toBuilder();
+        Charter.Builder charter = rules().charterWithAllBars().toBuilder().clearAuthorities();
         network.findTrustBeyond(charter.getTrust()).ifPresent(charter::setTrust);
         if (signing.isPresent()) {
             charter.setAuthorities(network.certificates().orElseThrow().authoritiesPem())
                     .setNicBytesPerSecond(signing.get().settings().nic().bytesPerSecond())
                     .setUplinkBytesPerSecond(signing.get().settings().uplink().bytesPerSecond());
         }
-        commit(rules().change(List.of(), charter.build()));
+        commit(rules().change(List.of(), sealed(charter.build())));
+    }
+
+    private Charter sealed(Charter charter) {
+        return signing.map(present -> present.seal(charter)).orElse(charter);
     }
 
     private void retireAfter(Duration silence) {
@@ -194,12 +243,18 @@ final class Desk {
     }
 
     private RosterRules rules() {
-        return new RosterRules(replica.roster(), Instant.now());
+        return new RosterRules(replica.roster(), clock.instant());
     }
 
     private void commit(RosterChange change) {
         if (change.getVersion() != replica.roster().version()) {
-            replica.commit(term, change);
+            replica.commit(
+                    term,
+                    change.hasCharter()
+                            ? change.toBuilder()
+                                    .setCharter(sealed(change.getCharter()))
+                                    .build()
+                            : change);
             change.getMembersList()
                     .forEach(member -> LOG.info(
                             "Host {}, {}, is {}",

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +88,7 @@ public final class Registrar implements AutoCloseable {
 
     /** {@code changed} hears each topology of the hosts that have joined. */
     public void start(RosterReplica replica, Consumer<Topology> changed) {
-        Desk opened = new Desk(replica, network, signing, askers::get);
+        Desk opened = new Desk(replica, network, signing, askers::get, InstantSource.system());
         desk.complete(opened);
         if (network.certificates().isPresent()) {
             Chores.repeat(thread, 0, FOLLOW_MILLIS, "Following the roster", () -> follow(replica, changed));
@@ -112,7 +113,10 @@ public final class Registrar implements AutoCloseable {
     /** Has this replica go by a roster that is up to date, and tells of its topology, unless it has already. Safe from any thread. */
     public synchronized void passOn(Roster roster, Consumer<Topology> changed) {
         if (roster.version() > heededVersion) {
-            RosterWatch.heed(network, roster);
+            // An empty log does not yet say that hosts join by themselves, and would admit any.
+            if (signing.isEmpty() || roster.version() > 0) {
+                RosterWatch.heed(network, roster);
+            }
             heededVersion = roster.version();
         }
         tellTopology(roster, changed);

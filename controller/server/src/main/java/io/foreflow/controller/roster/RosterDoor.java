@@ -5,6 +5,7 @@ import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.MessageReader;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
+import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.roster.RosterAnswer;
 import io.foreflow.wire.roster.RosterQuestion;
 import io.netty.channel.Channel;
@@ -20,7 +21,8 @@ import java.util.function.BiFunction;
 
 /** One node's connection for questions about the roster. It may have one unanswered, so that no asker can fill a queue. */
 final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
-    private static final int QUESTION_MAX_BYTES = 1024;
+    /** Room for some 20,000 shut-outs that a host gives back. */
+    private static final int QUESTION_MAX_BYTES = Protocol.TO_CONTROLLER_MAX_BYTES;
 
     /** Longer than the period of the largest cluster. */
     private static final int IDLE_SECONDS = 600;

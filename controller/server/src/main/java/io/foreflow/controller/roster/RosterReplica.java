@@ -11,12 +11,12 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 
 /** What a {@link Registrar} needs of its replica. Changes to the roster go in entries of their own. */
-public record RosterReplica(Controller controller, ReplicatedLog log) {
+public record RosterReplica(Controller controller, ReplicatedLog log) implements RosterLog {
     /** Every release reads it. Those that keep no roster skip the field. */
     private static final int FORMAT = 1;
 
-    /** 0 unless it leads. */
-    long term() {
+    @Override
+    public long term() {
         return controller.leadership().term();
     }
 
@@ -34,28 +34,28 @@ public record RosterReplica(Controller controller, ReplicatedLog log) {
         return roster();
     }
 
-    /** As of a few milliseconds ago, or of the last {@link #commit}. */
-    Roster roster() {
+    @Override
+    public Roster roster() {
         return controller.ledger().roster();
     }
 
-    /** Completes once a quorum, asked after this call, has confirmed that it leads the term. It fails if the term is over. */
-    CompletableFuture<Void> confirm(long term) {
+    @Override
+    public CompletableFuture<Void> confirm(long term) {
         return log.confirmLeadership(term);
     }
 
-    /** Has the cluster elect beyond a term that it has forgotten. Returns whether that will end the term that it leads. */
-    boolean leaveBehind(long term, NodeId witness, long forgottenTerm) {
+    @Override
+    public boolean leaveBehind(long term, NodeId witness, long forgottenTerm) {
         return forgottenTerm >= term && controller.termAudit().claimed(witness, forgottenTerm, term, System.nanoTime());
     }
 
-    /** Stores that the log has gone back. It blocks and throws as {@link #commit} does. */
-    void recordLoss(long term) {
+    @Override
+    public void recordLoss(long term) {
         append(term, LedgerEntry.newBuilder().setWentBackSeconds(Instant.now().getEpochSecond()));
     }
 
-    /** Blocks until {@link #roster} has the change, and throws a {@code CompletionException} if the term is over. */
-    void commit(long term, RosterChange change) {
+    @Override
+    public void commit(long term, RosterChange change) {
         append(term, LedgerEntry.newBuilder().setRoster(change.toByteString()));
     }
 

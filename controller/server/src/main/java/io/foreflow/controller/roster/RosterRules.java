@@ -19,6 +19,7 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -30,6 +31,7 @@ record RosterRules(Roster roster, Instant now) {
     static final Duration NUMBER_KEPT = Duration.ofDays(2);
 
     private static final int HOSTS_MAX = 65535;
+    private static final int RACK_NAME_MAX = 1024;
     private static final Pattern NAME = Pattern.compile("[\\w.-]{1,253}");
 
     /** @param credential what the host showed in its handshake, which an authority has signed */
@@ -41,14 +43,13 @@ record RosterRules(Roster roster, Instant now) {
                 .isPresent()) {
             return change(List.of());
         }
+        requireUnbarred(claim.getName(), key, credential);
+        require(claim.getRackName().length() <= RACK_NAME_MAX, "the rack's name is too long");
         List<Member> former = roster.members().stream()
                 .filter(member ->
                         member.getKeyDigest().equals(key) || member.getName().equalsIgnoreCase(claim.getName()))
                 .toList();
         for (Member member : former) {
-            require(
-                    member.getState() != Member.State.SHUT_OUT,
-                    member.getName() + " is shut out; see 'foreflow hosts --let-in'");
             require(
                     member.getState() == Member.State.RETIRED
                             || member.getKeyDigest().equals(key),
@@ -60,7 +61,15 @@ record RosterRules(Roster roster, Instant now) {
                         && member.getKeyDigest().equals(Roster.digestOf(credential.getPublicKey())))) {
             requireRightTo(claim.getName(), credential);
         }
-        Member placed = place(claim, key, former);
+        ByteString siteKey = isSites(credential)
+                ? Roster.digestOf(credential.getPublicKey())
+                : former.stream()
+                        .filter(member -> member.getKeyDigest().equals(key))
+                        .map(Member::getSiteKeyDigest)
+                        .findFirst()
+                        .orElse(ByteString.EMPTY);
+        Member placed =
+                place(claim, former).setKeyDigest(key).setSiteKeyDigest(siteKey).build();
         Stream<Member> left = former.stream()
                 .filter(member -> member.getNumber() != placed.getNumber())
                 .map(RosterRules::released);
@@ -74,29 +83,76 @@ record RosterRules(Roster roster, Instant now) {
         return change;
     }
 
-    /** A host that is shut out may hold any token that there is, so they all go with it. */
     RosterChange obey(Order order) {
-        Charter withoutTokens = roster.charter().toBuilder()
-                .setTokensVoidSeconds(now.getEpochSecond())
-                .build();
+        long voiding =
+                Math.max(roster.charter().getVoiding() + 1, Math.max(order.getVoidingMin(), now.getEpochSecond()));
+        Charter withoutTokens = roster.charter().toBuilder().setVoiding(voiding).build();
         return switch (order.getWhatCase()) {
             case RETIRE -> retire(named(order.getRetire()));
-            case SHUT_OUT ->
-                change(
-                        named(order.getShutOut())
-                                .map(member -> member.toBuilder()
-                                        .setState(Member.State.SHUT_OUT)
-                                        .build())
-                                .toList(),
-                        withoutTokens);
-            case LET_IN ->
-                change(named(order.getLetIn())
-                        .filter(member -> member.getState() == Member.State.SHUT_OUT)
-                        .map(RosterRules::released)
-                        .toList());
+            // The host may hold any token that there is, so they all go with it.
+            case SHUT_OUT -> shutOut(order.getShutOut(), withoutTokens);
+            case LET_IN -> letIn(order.getLetIn());
             case VOID_TOKENS -> change(List.of(), withoutTokens);
             case WHAT_NOT_SET -> change(List.of());
         };
+    }
+
+    /** Takes back what a log that has gone back had voided, shut out and let in. */
+    RosterChange restore(Charter lost) {
+        return enforce(Bars.merge(roster.charter(), lost));
+    }
+
+    /** The charter, with a bar for each host that a stored roster of 0.3.0 shuts out by its state alone. */
+    Charter charterWithAllBars() {
+        Charter charter = roster.charter();
+        for (Member member : roster.members()) {
+            if (member.getState() == Member.State.SHUT_OUT && !roster.barsName(member.getName())) {
+                charter = Bars.add(charter, member.getName(), roster.members());
+            }
+        }
+        return charter;
+    }
+
+    /** The name need not be listed, since the roster forgets hosts. Other names under which the same machine has joined go with it. */
+    private RosterChange shutOut(String name, Charter withoutTokens) {
+        requireWellFormed(name);
+        Charter charter = Bars.add(withoutTokens, name, roster.members());
+        for (Member lost : listedAs(name)) {
+            for (Member other : roster.members()) {
+                if (!lost.getSiteKeyDigest().isEmpty()
+                        && other.getSiteKeyDigest().equals(lost.getSiteKeyDigest())
+                        && other.getAddress().equals(lost.getAddress())
+                        && !other.getName().equalsIgnoreCase(name)) {
+                    charter = Bars.add(charter, other.getName(), roster.members());
+                }
+            }
+        }
+        return enforce(charter);
+    }
+
+    /** Lifts all that the name's shut-outs have barred, but for hosts' keys. */
+    private RosterChange letIn(String name) {
+        require(roster.barsName(name) || !listedAs(name).isEmpty(), "no host named " + name + " has joined");
+        return enforce(Bars.lift(roster.charter(), name));
+    }
+
+    /** Makes the hosts' states agree with this charter. */
+    private RosterChange enforce(Charter charter) {
+        Roster next = new Roster(roster.version(), roster.members(), charter);
+        return change(
+                roster.members().stream()
+                        .map(member -> {
+                            if (next.barsName(member.getName())) {
+                                return member.toBuilder()
+                                        .setState(Member.State.SHUT_OUT)
+                                        .build();
+                            }
+                            return member.getState() == Member.State.SHUT_OUT || next.barsKey(member.getKeyDigest())
+                                    ? released(member)
+                                    : member;
+                        })
+                        .toList(),
+                charter);
     }
 
     RosterChange retire(Stream<Member> gone) {
@@ -133,26 +189,66 @@ record RosterRules(Roster roster, Instant now) {
                         .orElseThrow(() -> new BadInputException("the host's key has not signed its name"));
     }
 
+    private void requireUnbarred(String name, ByteString key, X509Certificate credential) {
+        // Hosts in service stay, since a site may have given them all one certificate.
+        List<ByteString> siteKeys = Stream.concat(
+                        Stream.of(Roster.digestOf(credential.getPublicKey())),
+                        roster.members().stream()
+                                .filter(member ->
+                                        member.getKeyDigest().equals(key) && member.getState() != Member.State.SERVING)
+                                .map(Member::getSiteKeyDigest))
+                .toList();
+        roster.standingBars()
+                .forEach(bar -> require(
+                        !bar.getName().equalsIgnoreCase(name)
+                                && !(isSites(credential) && Certificates.names(credential, bar.getName()))
+                                && Collections.disjoint(bar.getSiteKeyDigestsList(), siteKeys),
+                        bar.getName() + " is shut out; see 'foreflow hosts --let-in'"));
+        require(
+                !roster.barsKey(key),
+                "this host's key was shut out; delete host-" + name + ".key from its 'state', and restart its agent");
+    }
+
+    /** Bars the key of a host that was shut out while it was not listed, now that its certificate shows it. */
+    RosterChange recognise(String name, X509Certificate credential) {
+        if (Certificates.nodeOf(credential).isEmpty() || !roster.barsName(name) || !isFor(credential, name)) {
+            return change(List.of());
+        }
+        Charter.Builder known = Charter.newBuilder();
+        roster.standingBars()
+                .filter(bar ->
+                        bar.getName().equalsIgnoreCase(name) && Token.voidingsOutlasted(credential) < bar.getVoiding())
+                .forEach(bar ->
+                        known.addBars(bar.toBuilder().addKeyDigests(Roster.digestOf(credential.getPublicKey()))));
+        return restore(known.build());
+    }
+
     /** A host's own certificate does for one that the roster has forgotten, for as long as a token of its age would. */
     private void requireRightTo(String name, X509Certificate credential) {
-        require(NAME.matcher(name).matches(), "a host's name may have only letters, digits, '.', '-' and '_'");
+        requireWellFormed(name);
         require(now.isBefore(credential.getNotAfter().toInstant()), "the token or certificate has expired");
+        require(Token.is(credential) || isFor(credential, name), "the certificate is not for " + name);
         require(
-                Token.is(credential)
-                        || (Certificates.names(credential, name) && !name.equalsIgnoreCase(Authority.SERVER_NAME)),
-                "the certificate is not for " + name);
-        boolean isSites =
-                !Token.is(credential) && Certificates.nodeOf(credential).isEmpty();
-        require(
-                isSites
-                        || credential.getNotBefore().toInstant().getEpochSecond()
-                                > roster.charter().getTokensVoidSeconds(),
-                "tokens from before " + Instant.ofEpochSecond(roster.charter().getTokensVoidSeconds() + 1)
-                        + " are void; give this host a new one from 'foreflow token'");
+                isSites(credential)
+                        || Token.voidingsOutlasted(credential)
+                                >= roster.charter().getVoiding(),
+                "the token is void, being from before the last 'foreflow hosts --void-tokens' or '--shut-out'; give this host a new one from 'foreflow token'");
+    }
+
+    private static void requireWellFormed(String name) {
+        require(NAME.matcher(name).matches(), "a host's name may have only letters, digits, '.', '-' and '_'");
+    }
+
+    private static boolean isFor(X509Certificate credential, String name) {
+        return Certificates.names(credential, name) && !name.equalsIgnoreCase(Authority.SERVER_NAME);
+    }
+
+    private static boolean isSites(X509Certificate credential) {
+        return !Token.is(credential) && Certificates.nodeOf(credential).isEmpty();
     }
 
     /** Nodes size their tables by number and rack, so a number never changes its rack. */
-    private Member place(Claim claim, ByteString key, List<Member> former) {
+    private Member.Builder place(Claim claim, List<Member> former) {
         List<Member> neighbours = roster.members().stream()
                 .filter(member -> member.getRackName().equals(claim.getRackName()))
                 .toList();
@@ -168,9 +264,7 @@ record RosterRules(Roster roster, Instant now) {
                 .orElseGet(() -> newPlace(claim.getRackName(), neighbours))
                 .setName(claim.getName())
                 .setAddress(claim.getAddress())
-                .setKeyDigest(key)
-                .setState(Member.State.SERVING)
-                .build();
+                .setState(Member.State.SERVING);
     }
 
     private Member.Builder newPlace(String rackName, List<Member> neighbours) {
@@ -182,10 +276,14 @@ record RosterRules(Roster roster, Instant now) {
                 .setRack(neighbours.isEmpty() ? racks : neighbours.get(0).getRack());
     }
 
-    private Stream<Member> named(String name) {
-        List<Member> found = roster.members().stream()
+    private List<Member> listedAs(String name) {
+        return roster.members().stream()
                 .filter(member -> member.getName().equalsIgnoreCase(name))
                 .toList();
+    }
+
+    private Stream<Member> named(String name) {
+        List<Member> found = listedAs(name);
         require(!found.isEmpty(), "no host named " + name + " has joined");
         return found.stream();
     }

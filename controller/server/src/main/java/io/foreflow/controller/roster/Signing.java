@@ -1,28 +1,45 @@
 package io.foreflow.controller.roster;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.authority.Signer;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
+import io.foreflow.common.tls.Pem;
 import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.common.tls.Token;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.protocol.roster.Roster;
+import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
 import io.foreflow.wire.roster.Member;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 
 /** A controller's use of the authority's key. One thread owns it. */
 final class Signing {
+    /** It is no fault of the settings, so the unit must start the controller again. */
+    private static final class DiskException extends BadInputException {
+        private static final long serialVersionUID = 1L;
+
+        DiskException(IOException cause) {
+            super(describe("cannot keep this controller's certificate", cause), cause);
+        }
+
+        @Override
+        public int exitStatus() {
+            return 1;
+        }
+    }
+
     private final RosterSettings settings;
     private final ReplicaConfig replica;
     private final NodeId self;
@@ -34,8 +51,11 @@ final class Signing {
         this.replica = replica;
         this.self = new NodeId(NodeId.Role.CONTROLLER, replica.id());
         this.signer = Signer.read(settings.authority(), settings.key());
-        discardOwnIfDamaged();
-        renewOwn();
+        try {
+            renewOwn();
+        } catch (IOException e) {
+            throw new DiskException(e);
+        }
     }
 
     RosterSettings settings() {
@@ -53,48 +73,84 @@ final class Signing {
         renewOwn();
     }
 
-    /** For a host whose claim the roster has taken. Empty if the certificate that it showed will do. */
-    String certify(Claim claim, X509Certificate shown, Roster roster, Certificates trusted) throws IOException {
+    /**
+     * For a host whose claim the roster has taken. Empty if the certificate that it showed will do. One from before the last voiding
+     * will not, since it could not join again if the log were lost.
+     */
+    String certify(Claim claim, X509Certificate shown, RosterRules rules, Certificates trusted) throws IOException {
+        Roster roster = rules.roster();
+        long voiding = roster.charter().getVoiding();
         if (roster.numberedBy(shown).isPresent()
                 && roster.objectionTo(shown).isEmpty()
-                && !signer.isDue(shown, Instant.now())) {
+                && Token.voidingsOutlasted(shown) >= voiding
+                && !signer.isDue(shown, rules.now())) {
             return "";
         }
         PublicKey key = RosterRules.keyOf(claim, shown);
-        Member own = roster.holderOf(key);
+        Member own = roster.holderOf(key).orElseThrow();
         NodeId node = new NodeId(NodeId.Role.AGENT, own.getNumber());
         return signer.sign(
                 node,
                 key,
-                Stream.concat(Stream.of(own.getName()), trusted.pardonsFor(node).stream())
-                        .toList());
+                Stream.concat(Stream.of(own.getName(), Token.nameAfter(voiding)), trusted.pardonsFor(node).stream())
+                        .toList(),
+                rules.now());
     }
 
-    /** The pair can be made again, and a replica that refused to start could leave the others without a leader. */
-    private void discardOwnIfDamaged() throws IOException {
-        try {
-            NodeKey.in(ownFiles().key());
-            if (Files.exists(ownFiles().certificate())) {
-                Certificates.listedIn(ownFiles().certificate());
-            }
-        } catch (BadInputException damage) {
-            LoggerFactory.getLogger(Signing.class)
-                    .warn("Making a new key and certificate, since {}", damage.getMessage());
-            Files.deleteIfExists(ownFiles().certificate());
-            Files.delete(ownFiles().key());
-        }
+    /** Leaves a seal that is good as it is, since no two signatures are alike. */
+    Charter seal(Charter charter) {
+        NodeKey key = new NodeKey(signer.authority().getPublicKey(), signer.key());
+        return isSealedBy(charter, signer.authority())
+                ? charter
+                : charter.toBuilder()
+                        .setSeal(ByteString.copyFrom(key.sign(sealedPart(charter))))
+                        .build();
     }
 
+    static boolean isSealedBy(Charter charter, X509Certificate authority) {
+        return NodeKey.hasSigned(
+                authority.getPublicKey(), sealedPart(charter), charter.getSeal().toByteArray());
+    }
+
+    /** It begins with a label, so that nothing else which the authority signs can pass for it. */
+    private static byte[] sealedPart(Charter charter) {
+        return ByteString.copyFromUtf8("Foreflow's shut-outs")
+                .concat(Charter.newBuilder()
+                        .setVoiding(charter.getVoiding())
+                        .addAllBars(charter.getBarsList())
+                        .build()
+                        .toByteString())
+                .toByteArray();
+    }
+
+    /** A damaged pair is made again, since a replica that refused to start could leave the others without a leader. */
     private void renewOwn() throws IOException {
-        Path file = ownFiles().certificate();
-        PublicKey key = NodeKey.in(ownFiles().key()).publicKey();
-        if (Files.notExists(file)
-                || Certificates.listedIn(file).stream()
-                        .anyMatch(own -> signer.isDue(own, Instant.now())
-                                || !own.getPublicKey().equals(key))) {
-            // Browsers reach it by that name.
-            String name = replica.peers().get(replica.id()).host().replaceAll("[\\[\\]]", "");
-            DurableFile.writePublic(file, signer.sign(self, key, List.of(name)));
+        PublicKey key = NodeKey.inOrAnew(ownFiles().key()).publicKey();
+        Instant now = Instant.now();
+        Optional<X509Certificate> own =
+                findOwn().filter(found -> found.getPublicKey().equals(key));
+        if (own.isPresent() && !signer.isDue(own.get(), now) && !beginsTooLate(own.get(), now)) {
+            return;
+        }
+        if (own.isPresent() && !Certificates.isSignedBy(own.get(), signer.authority())) {
+            DurableFile.writePublic(ownFiles().formerCertificate(), Pem.format(List.of(own.get())));
+        }
+        // Browsers reach it by that name.
+        String name = replica.peers().get(replica.id()).host().replaceAll("[\\[\\]]", "");
+        DurableFile.writePublic(ownFiles().certificate(), signer.sign(self, key, List.of(name), now));
+    }
+
+    private boolean beginsTooLate(X509Certificate own, Instant now) {
+        Instant begins = own.getNotBefore().toInstant();
+        return begins.isAfter(now)
+                && begins.isAfter(signer.authority().getNotBefore().toInstant());
+    }
+
+    private Optional<X509Certificate> findOwn() throws IOException {
+        try {
+            return Optional.of(Certificates.listedIn(ownFiles().certificate()).get(0));
+        } catch (NoSuchFileException | BadInputException missingOrDamaged) {
+            return Optional.empty();
         }
     }
 }

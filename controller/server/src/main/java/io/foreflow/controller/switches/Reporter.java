@@ -48,7 +48,6 @@ final class Reporter implements Runnable, AutoCloseable {
         this.samples =
                 new Samples(topology.uplink().bytesPerSecond(), config.snmp().isEmpty());
         Network network = Network.of(config.tls(), node);
-        this.rosterWatch = RosterWatch.start(network, config.controllers());
         StatusServer status = new StatusServer();
         // A real switch's rules are static, and agents choose among them, so the leader's tables are not needed.
         this.controller = new SwitchClient(
@@ -58,6 +57,7 @@ final class Reporter implements Runnable, AutoCloseable {
                 HistoryFiles.openWithoutWaiting(config.history(), node.toString()),
                 status.metrics(),
                 rules -> {});
+        this.rosterWatch = RosterWatch.start(network, config.controllers(), controller::guide);
         status.health(loop, () -> !ports.isEmpty())
                 .json(
                         "/api/status",

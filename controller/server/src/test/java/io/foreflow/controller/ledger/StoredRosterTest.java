@@ -21,7 +21,7 @@ class StoredRosterTest {
                         .setName("a")
                         .setState(Member.State.SHUT_OUT)
                         .setVersion(2))
-                .setCharter(Charter.newBuilder().setTokensVoidSeconds(7).setVersion(1))
+                .setCharter(Charter.newBuilder().setVoiding(7).setVersion(1))
                 .build();
         Ledger ledger = new Ledger(History.NONE);
         ledger.post(LedgerEntry.newBuilder()

@@ -14,9 +14,11 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.StatusClient;
+import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.common.tls.Token;
 import io.foreflow.controller.raft.Replica;
 import io.foreflow.controller.warmup.WarmUpAgent;
 import io.foreflow.lab.fixtures.Ports;
@@ -41,12 +43,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
@@ -62,6 +67,9 @@ final class JoinedCluster implements AutoCloseable {
     final Path root = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "joined");
 
     ControllerNode.LogStarter logs = Replica::start;
+
+    /** Of hosts that join from now on. */
+    BiFunction<String, String, Optional<String>> racks = (name, address) -> Optional.empty();
 
     private final Ports ports = new Ports();
     private final EventLoopGroup loops = Network.eventLoops("hosts", 2);
@@ -113,6 +121,14 @@ final class JoinedCluster implements AutoCloseable {
         controllers.remove(id).close();
     }
 
+    /** Stops every controller, and takes its directory away. */
+    void loseLog() throws IOException {
+        for (int id : List.copyOf(controllers.keySet())) {
+            stopController(id);
+            Files.move(root.resolve("replica" + id), root.resolve("lost-" + UUID.randomUUID()));
+        }
+    }
+
     ControllerStatus leader() {
         return patiently()
                 .until(
@@ -132,6 +148,18 @@ final class JoinedCluster implements AutoCloseable {
 
     Roster roster() {
         return order(Order.newBuilder());
+    }
+
+    /** As {@code foreflow token} makes it, on a machine whose clock is this far ahead. */
+    Certificates newToken(String file, Duration skew) throws IOException {
+        String text = Authority.existing(certificates)
+                .signer()
+                .token(
+                        Instant.now().plus(skew),
+                        Duration.ofDays(7),
+                        roster().charter().getVoiding(),
+                        Certificates.listedIn(certificates.resolve("authority.pem")));
+        return Token.read(Files.writeString(root.resolve(file), text));
     }
 
     /** Why the leader does not answer this question as asked. */
@@ -154,6 +182,19 @@ final class JoinedCluster implements AutoCloseable {
                         .setAddress("127.9.9.9")
                         .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
                         .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8)))));
+    }
+
+    /** Makes a machine from another's image. */
+    JoinedFiles copy(Host original, String machine) throws IOException {
+        JoinedFiles copy = new JoinedFiles(Files.createDirectory(root.resolve(machine)), original.files.name());
+        for (Path file : List.of(
+                copy.tls().authority(),
+                copy.tls().certificate(),
+                copy.tls().key(),
+                copy.directory().resolve("roster"))) {
+            Files.copy(original.files.directory().resolve(file.getFileName()), file);
+        }
+        return copy;
     }
 
     Host join(String name) throws InterruptedException {
@@ -202,9 +243,10 @@ final class JoinedCluster implements AutoCloseable {
         volatile Topology topology;
         private final EventLoop loop = loops.next();
         private final WarmUpAgent traffic;
+        private final Map<Address, StatusServer> statusPorts = new HashMap<>();
 
         private Host(Path state, JoinSettings settings) throws InterruptedException {
-            Enrolment enrolment = new Enrolment(settings, state, listens, (name, address) -> Optional.empty());
+            Enrolment enrolment = new Enrolment(settings, state, listens, racks);
             topology = enrolment.join();
             files = settings.filesIn(state);
             number = files.number();
@@ -218,7 +260,7 @@ final class JoinedCluster implements AutoCloseable {
             // It also names hosts that have yet to join.
             traffic = new WarmUpAgent(number, number + 10, client);
             client.start(this);
-            watch = enrolment.follow(network, next -> topology = next, restarts::incrementAndGet);
+            watch = enrolment.follow(network, client::guide, next -> topology = next, restarts::incrementAndGet);
         }
 
         Host leased() {
@@ -228,6 +270,15 @@ final class JoinedCluster implements AutoCloseable {
 
         boolean isLeased() {
             return client.status().session().leased();
+        }
+
+        /** Whether its status port would admit that visitor. */
+        boolean admits(TlsFiles visitor) {
+            if (statusPorts.isEmpty()) {
+                statusPorts.put(address(), new StatusServer());
+                statusPorts.forEach((port, server) -> server.listen(port, network, Optional::empty));
+            }
+            return JoinedCluster.admits(statusPorts.keySet().iterator().next(), visitor);
         }
 
         Certificates certificates() {
@@ -243,6 +294,7 @@ final class JoinedCluster implements AutoCloseable {
             if (hosts.remove(this)) {
                 watch.close();
                 client.close();
+                statusPorts.values().forEach(StatusServer::close);
             }
         }
 

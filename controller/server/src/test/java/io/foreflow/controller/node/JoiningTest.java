@@ -78,7 +78,8 @@ class JoiningTest {
 
             Enrolment again = new Enrolment(settings, state, cluster.listens, (name, address) -> Optional.empty());
             assertThat(again.join()).isEqualTo(joined);
-            try (RosterWatch watch = again.follow(Network.of(Optional.of(files.tls())), next -> {}, () -> {})) {
+            try (RosterWatch watch =
+                    again.follow(Network.of(Optional.of(files.tls())), () -> -1, next -> {}, () -> {})) {
                 patiently().ignoreException(BadInputException.class).until(files::topology, joined::equals);
                 assertThat(watch.refusal()).isEmpty();
             }
@@ -197,7 +198,7 @@ class JoiningTest {
             patiently().until(() -> Files.deleteIfExists(cluster.root.resolve("replica0/accepted-trust.json")));
 
             Network restarted = Network.of(Optional.of(new TlsFiles(stale, own.certificate(), own.key())));
-            try (RosterWatch unused = RosterWatch.start(restarted, cluster.listens)) {
+            try (RosterWatch unused = RosterWatch.start(restarted, cluster.listens, () -> -1)) {
                 Address port = cluster.address();
                 status.listen(port, restarted, Optional::empty);
                 patiently().until(() -> admits(port, authority.issue(NodeId.OPERATOR)));
@@ -227,7 +228,7 @@ class JoiningTest {
             authority.shutOut(lost);
 
             Network restarted = Network.of(Optional.of(new TlsFiles(stale, own.certificate(), own.key())));
-            try (RosterWatch unused = RosterWatch.start(restarted, cluster.listens)) {
+            try (RosterWatch unused = RosterWatch.start(restarted, cluster.listens, () -> -1)) {
                 Address port = cluster.address();
                 status.listen(port, restarted, Optional::empty);
                 patiently().until(() -> admits(port, authority.issue(NodeId.OPERATOR)));

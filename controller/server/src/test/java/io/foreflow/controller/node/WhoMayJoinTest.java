@@ -17,6 +17,7 @@ import io.foreflow.common.tls.Token;
 import io.foreflow.controller.core.Fixtures;
 import io.foreflow.controller.node.JoinedCluster.Host;
 import io.foreflow.controller.server.ControllerServer;
+import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterQuestion;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -138,26 +141,22 @@ class WhoMayJoinTest {
             status.listen(othersPort, other.network, Optional::empty);
             patiently().until(() -> admits(othersPort, lost.files.tls()));
 
-            long shutOutSeconds =
-                    cluster.order(Order.newBuilder().setShutOut("a")).charter().getTokensVoidSeconds();
+            cluster.order(Order.newBuilder().setShutOut("a"));
             patiently().until(() -> !lost.isLeased() && !admits(othersPort, lost.files.tls()));
             cluster.stopController(0);
             cluster.start("");
-            patiently()
-                    .until(() -> admits(cluster.statuses.get(0), other.files.tls())
-                            && Instant.now().getEpochSecond() > shutOutSeconds);
+            patiently().until(() -> admits(cluster.statuses.get(0), other.files.tls()));
         }
         assertThat(admits(cluster.statuses.get(0), lost.files.tls())).isFalse();
         assertThat(patiently().until(lost.watch::refusal, Optional::isPresent).orElseThrow())
                 .contains("a is shut out");
         assertThat(cluster.refusalOf(token, cluster.claim("c", "c"))).contains("void");
 
-        Certificates fresh = Token.read(
-                Files.writeString(cluster.root.resolve("fresh.pem"), cluster.signer.token(Duration.ofDays(1))));
+        Certificates fresh = cluster.newToken("fresh.pem", Duration.ZERO);
         assertThat(cluster.refusalOf(fresh, cluster.claim("c", "a"))).contains("a is shut out");
         cluster.order(Order.newBuilder().setLetIn("a"));
         assertThat(cluster.refusalOf(lost.certificates(), cluster.claim("a", "a")))
-                .contains("void");
+                .contains("key was shut out");
         assertThat(cluster.join("c", "token: fresh.pem, name: a").leased().number)
                 .isZero();
     }
@@ -184,7 +183,53 @@ class WhoMayJoinTest {
                 .leased();
     }
 
-    private Certificates signAsSite(KeyPair site, String subject, String host) throws Exception {
+    @Test
+    void aShutOutHostJoinsUnderNoOtherOfItsNamesAndItsKeyIsNeverLetIn() throws Exception {
+        KeyPair site = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+        signAsSite(site, "site", "site");
+        cluster.start("site_authority: site.pem");
+        Certificates worker = signAsSite(site, "w1", "w1", "w1.example.com", "w1.old");
+        assertThat(cluster.refusalOf(worker, cluster.claim("a", "w1.old"))).isEmpty();
+        assertThat(cluster.refusalOf(worker, cluster.claim("a", "w1"))).isEmpty();
+
+        assertThat(cluster.order(Order.newBuilder().setShutOut("w1")).members())
+                .allMatch(member -> member.getState() == Member.State.SHUT_OUT);
+        for (Certificates its : List.of(worker, signAsSite(site, "renewed", "w1", "w1.example.com"))) {
+            assertThat(cluster.refusalOf(its, cluster.claim("a", "w1.example.com")))
+                    .contains("w1 is shut out");
+        }
+
+        assertThat(cluster.order(Order.newBuilder().setLetIn("w1")).standingBars())
+                .isEmpty();
+        assertThat(cluster.refusalOf(worker, cluster.claim("a", "w1"))).contains("delete host-w1.key");
+        assertThat(cluster.refusalOf(worker, cluster.claim("new-key", "w1"))).isEmpty();
+    }
+
+    @Test
+    void tokensOfBothAuthoritiesAdmitHostsUntilTheFirstIsDropped() throws Exception {
+        Path key = Files.copy(cluster.certificates.resolve("authority.key"), cluster.root.resolve("signing.key"));
+        Path trusted = Files.copy(cluster.certificates.resolve("authority.pem"), cluster.root.resolve("trusted.pem"));
+        Authority authority = Authority.existing(cluster.certificates);
+        authority.replace();
+        Files.copy(cluster.certificates.resolve("authority.pem"), trusted, StandardCopyOption.REPLACE_EXISTING);
+        cluster.startWith("join: {authority: trusted.pem, key: signing.key}");
+        assertThat(cluster.refusalOf(cluster.newToken("new.pem", Duration.ofHours(1)), cluster.claim("a", "a")))
+                .isEmpty();
+
+        Files.copy(cluster.certificates.resolve("authority.key"), key, StandardCopyOption.REPLACE_EXISTING);
+        authority.renew(NodeId.OPERATOR, List.of());
+        authority.dropEarlier();
+        assertThat(cluster.roster().members())
+                .as("asked by one who trusts only the new authority")
+                .hasSize(1);
+        assertThat(cluster.refusalOf(token, cluster.claim("b", "b"))).isEmpty();
+
+        Files.copy(cluster.certificates.resolve("authority.pem"), trusted, StandardCopyOption.REPLACE_EXISTING);
+        patiently().until(() -> cluster.refusalOf(token, cluster.claim("b", "b"))
+                .contains("not from this cluster's authority"));
+    }
+
+    private Certificates signAsSite(KeyPair site, String subject, String... hosts) throws Exception {
         KeyPair own = subject.equals("site")
                 ? site
                 : KeyPairGenerator.getInstance("RSA").generateKeyPair();
@@ -200,7 +245,9 @@ class WhoMayJoinTest {
                     .addExtension(
                             Extension.subjectAlternativeName,
                             false,
-                            new GeneralNames(new GeneralName(GeneralName.dNSName, host)))
+                            new GeneralNames(Stream.of(hosts)
+                                    .map(host -> new GeneralName(GeneralName.dNSName, host))
+                                    .toArray(GeneralName[]::new)))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(subject.equals("site")))
                     .build(new JcaContentSignerBuilder("SHA256withRSA").build(site.getPrivate())));
             pem.writeObject(own.getPrivate());

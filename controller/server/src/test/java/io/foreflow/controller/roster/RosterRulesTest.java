@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
@@ -26,6 +27,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RosterRulesTest {
     private Roster roster = Roster.EMPTY;
@@ -82,6 +85,72 @@ class RosterRulesTest {
         }
 
         assertThatThrownBy(() -> join(Authority.SERVER_NAME, "r0", "192.0.2.1")).hasMessageContaining("not for");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3600, 0, 3600})
+    void aVoidingEndsTheTokensBeforeItAndNoOthersWhateverTheClocks(int skewSeconds) throws IOException {
+        for (int round = 0; round < 2; round++) {
+            makeToken(Instant.now().plusSeconds(skewSeconds));
+            join("a" + round, "r0", "192.0.2." + round);
+            obey(Order.newBuilder().setVoidTokens(true));
+
+            assertThatThrownBy(() -> join("b", "r0", "192.0.2.9")).hasMessageContaining("void");
+            now = now.minusSeconds(skewSeconds);
+        }
+    }
+
+    @Test
+    void aTokenThatNamesNoVoidingGoesByItsDateAndNoSlowLeaderRevivesIt() throws IOException {
+        token = Certificates.listedIn(Authority.in(directory)
+                        .issue(new NodeId(NodeId.Role.AGENT, 3), List.of("a"))
+                        .certificate())
+                .get(0);
+        long made = token.getNotBefore().toInstant().getEpochSecond();
+        assertThat(Token.voidingsOutlasted(token)).isEqualTo(made - 1);
+        roster = roster.with(rules().change(
+                        List.of(), roster.charter().toBuilder().setVoiding(made).build()));
+        now = Instant.ofEpochSecond(made - 60);
+        obey(Order.newBuilder().setVoidTokens(true));
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("void");
+    }
+
+    @Test
+    void aHostThatIsShutOutByItsStateAloneStaysOutAndSoDoesItsKey() throws IOException {
+        join("a", "r0", "192.0.2.1");
+        Member stored = roster.members().get(0).toBuilder()
+                .setState(Member.State.SHUT_OUT)
+                .build();
+        roster = roster.with(rules().change(List.of(stored), roster.charter()));
+        roster = roster.with(rules().change(List.of(), rules().charterWithAllBars()));
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.2")).hasMessageContaining("a is shut out");
+        obey(Order.newBuilder().setLetIn("a"));
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
+    }
+
+    @Test
+    void aNameThatIsNotListedCanBeShutOut() throws IOException {
+        obey(Order.newBuilder().setShutOut("a"));
+        makeToken(now);
+
+        assertThatThrownBy(() -> join("A", "r0", "192.0.2.1")).hasMessageContaining("a is shut out");
+    }
+
+    private void obey(Order.Builder order) {
+        roster = roster.with(rules().obey(order.build()));
+    }
+
+    private void makeToken(Instant byItsMakersClock) throws IOException {
+        token = Certificates.parse(Authority.in(directory)
+                        .signer()
+                        .token(
+                                byItsMakersClock,
+                                Duration.ofDays(7),
+                                roster.charter().getVoiding(),
+                                List.of()))
+                .get(0);
     }
 
     private void join(String name, String rack, String address) throws IOException {

@@ -1,16 +1,24 @@
 package io.foreflow.controller.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.authority.Authority;
+import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.controller.raft.ReplicaConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +40,29 @@ class SigningTest {
         Files.writeString(file, Files.readString(file).substring(0, length));
 
         assertThat(Certificates.read(start()).findFault(Instant.now())).isEmpty();
+    }
+
+    @Test
+    void whatIsSignedByAClockThatIsFarAheadIsValidAtOnce() throws IOException {
+        String signed = Authority.in(site)
+                .signer()
+                .sign(
+                        NodeId.OPERATOR,
+                        NodeKey.create().publicKey(),
+                        List.of(),
+                        Instant.now().plus(Duration.ofDays(40)));
+
+        assertThatNoException().isThrownBy(Certificates.parse(signed).get(0)::checkValidity);
+    }
+
+    @Test
+    void aDiskThatTakesNoCertificateIsNoFaultOfTheSettings() throws IOException {
+        Authority.in(site);
+        Files.createDirectory(state.resolve("controller0.pem"));
+
+        assertThatThrownBy(this::start)
+                .isInstanceOfSatisfying(BadInputException.class, failure -> assertThat(failure.exitStatus())
+                        .isOne());
     }
 
     private TlsFiles start() throws IOException {

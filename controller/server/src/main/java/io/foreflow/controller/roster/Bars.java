@@ -1,0 +1,73 @@
+package io.foreflow.controller.roster;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.wire.roster.Bar;
+import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Member;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The shut-outs in a charter. They only ever grow, and so does each one's list of keys. */
+final class Bars {
+    private Bars() {}
+
+    /** Adds a shut-out of this name and of its hosts' keys, under the charter's last voiding. */
+    static Charter add(Charter charter, String name, List<Member> members) {
+        Bar.Builder bar = Bar.newBuilder().setName(name).setVoiding(charter.getVoiding());
+        members.stream()
+                .filter(member -> member.getName().equalsIgnoreCase(name))
+                .forEach(member ->
+                        bar.addKeyDigests(member.getKeyDigest()).addSiteKeyDigests(member.getSiteKeyDigest()));
+        return merge(charter, Charter.newBuilder().addBars(bar).build());
+    }
+
+    /** Lifts the name's shut-outs, and those that came with them. */
+    static Charter lift(Charter charter, String name) {
+        List<Bar> named = charter.getBarsList().stream()
+                .filter(bar -> bar.getName().equalsIgnoreCase(name))
+                .toList();
+        Charter.Builder lifted = charter.toBuilder();
+        lifted.getBarsBuilderList().stream()
+                .filter(bar -> bar.getName().equalsIgnoreCase(name)
+                        || named.stream()
+                                .anyMatch(its -> its.getVoiding() == bar.getVoiding()
+                                        && !Collections.disjoint(
+                                                its.getSiteKeyDigestsList(), bar.getSiteKeyDigestsList())))
+                .forEach(bar -> bar.setLifted(true));
+        return lifted.build();
+    }
+
+    /** The first, with all that the second has voided, shut out and let in. */
+    static Charter merge(Charter own, Charter other) {
+        Map<String, Bar> all = new LinkedHashMap<>();
+        Stream.concat(own.getBarsList().stream(), other.getBarsList().stream())
+                .forEach(bar -> all.compute(
+                        bar.getVoiding() + " " + bar.getName(),
+                        (id, known) -> unite(known == null ? bar : known, bar)));
+        return own.toBuilder()
+                .setVoiding(Math.max(own.getVoiding(), other.getVoiding()))
+                .clearBars()
+                .addAllBars(all.values())
+                .build();
+    }
+
+    private static Bar unite(Bar one, Bar other) {
+        return Bar.newBuilder()
+                .setName(one.getName())
+                .setVoiding(one.getVoiding())
+                .addAllKeyDigests(unite(one.getKeyDigestsList(), other.getKeyDigestsList()))
+                .addAllSiteKeyDigests(unite(one.getSiteKeyDigestsList(), other.getSiteKeyDigestsList()))
+                .setLifted(one.getLifted() || other.getLifted())
+                .build();
+    }
+
+    private static List<ByteString> unite(List<ByteString> some, List<ByteString> others) {
+        return Stream.concat(some.stream(), others.stream())
+                .filter(digest -> !digest.isEmpty())
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,107 @@
+package io.foreflow.controller.node;
+
+import static io.foreflow.controller.node.JoinedCluster.patiently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.controller.node.JoinedCluster.Host;
+import io.foreflow.wire.roster.Member;
+import io.foreflow.wire.roster.Order;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Hosts whose disks and rack scripts fail, and machines that were copied. */
+class FaultyHostTest {
+    @AutoClose
+    private final JoinedCluster cluster = new JoinedCluster(1).start("");
+
+    FaultyHostTest() throws Exception {}
+
+    @Test
+    void aHostThatCannotSaveItsNewCertificateHeedsAShutOutAndSavesLater() throws Exception {
+        Host lost = cluster.join("lost");
+        Host full = cluster.join("full");
+        patiently().until(() -> full.admits(lost.files.tls()));
+        X509Certificate before = full.certificates().own();
+        Path copy = full.files.directory().resolve("roster");
+        Files.delete(copy);
+        Files.createDirectory(copy);
+
+        cluster.order(Order.newBuilder().setShutOut("lost"));
+
+        patiently()
+                .until(() ->
+                        !full.admits(lost.files.tls()) && full.watch.refusal().isPresent());
+        assertThat(full.watch.refusal().orElseThrow()).contains("cannot write");
+        Files.delete(copy);
+        patiently()
+                .until(() -> !full.certificates().own().equals(before)
+                        && full.watch.refusal().isEmpty());
+    }
+
+    @Test
+    void aHostWhoseRackScriptFailsKeepsItsPlaceAndHearsTheRoster() throws Exception {
+        cluster.racks = (name, address) -> Optional.of("/r1");
+        Host other = cluster.join("other");
+        cluster.join("a").vanish();
+        cluster.racks = (name, address) -> {
+            throw new BadInputException("the script has failed");
+        };
+        Host host = cluster.join("a");
+
+        patiently()
+                .until(() ->
+                        host.admits(other.files.tls()) && host.watch.refusal().isPresent());
+        assertThat(cluster.roster().members()).map(Member::getRackName).containsExactly("/r1", "/r1");
+    }
+
+    @Test
+    void aRackScriptThatComesLateIsFound() throws Exception {
+        AtomicBoolean mounted = new AtomicBoolean();
+        cluster.racks = (name, address) -> Optional.of("/r1").filter(rack -> mounted.get());
+        Host host = cluster.join("a");
+        mounted.set(true);
+
+        patiently().until(() -> host.restarts.get() > 0);
+        assertThat(cluster.roster().members().get(host.files.number()).getRackName())
+                .isEqualTo("/r1");
+    }
+
+    @Test
+    void aFirstStartOutlastsAnEmptyKeyAFailingScriptAndAFailingDisk() throws Exception {
+        Path copy = Files.createDirectories(cluster.root.resolve("a/roster"));
+        Files.createFile(cluster.root.resolve("a/host-a.key"));
+        AtomicInteger looks = new AtomicInteger();
+        cluster.racks = (name, address) -> {
+            if (looks.incrementAndGet() == 1) {
+                throw new BadInputException("the script has failed");
+            } else if (looks.get() == 3) {
+                assertThat(copy.toFile().delete()).isTrue();
+            }
+            return Optional.empty();
+        };
+
+        assertThat(cluster.join("a").leased().number).isZero();
+    }
+
+    @Test
+    void aCopyThatKeepsTheNameMovesNothingAndBothMachinesNameIt() throws Exception {
+        Host original = cluster.join("a").leased();
+        List<Member> before = cluster.roster().members();
+        cluster.copy(original, "copy");
+        Host copy = cluster.join("copy", "token: token.pem, name: a, rack: /other");
+
+        for (Host each : List.of(original, copy)) {
+            patiently().until(() -> each.watch.refusal().orElse(""), text -> text.contains("127.1.0.1 and 127.1.0.2"));
+        }
+        assertThat(cluster.roster().members()).isEqualTo(before);
+        assertThat(copy.sessions).hasValue(0);
+    }
+}

@@ -1,0 +1,13 @@
+# A token that was made after a voiding was void
+
+**Found by** a model that tested joining.
+
+**How it showed.** With the operator's clock 15 s behind it was always so, and with one clock for 1 of 8 tokens.
+
+**Cause.** That of [the voided token that still worked](voided-token-still-joins.md), in whole seconds.
+
+**Fix.** The same. A token is now also dated back by a day, like other certificates.
+
+**Cost.** A leader of 0.3.0 takes a new token for void until a day after its last voiding.
+
+**Test.** `RosterRulesTest.aVoidingEndsTheTokensBeforeItAndNoOthersWhateverTheClocks`.

@@ -1,0 +1,47 @@
+# Trust without clocks
+
+**Problem.** Voiding compared the operator's clock with the leader's. A shut-out was the state of one entry, which a let-in, a reused number or a lost log erased.
+Only the rows in bold were built. The others were reasoned.
+
+## Ordering tokens and voidings
+
+| Option | Verdict |
+|---|---|
+| The leader makes tokens | `init` and Helm make them before there is a leader |
+| A counter from 0 | Tokens from Helm and from 0.3.0 carry none, so dates would be a second mechanism, and a voiding by a leader of 0.3.0 would miss the new tokens |
+| **The stored second becomes the counter** | Each voiding raises it by at least 1. A token names the value that it follows, and one that names none counts as naming its date. What 0.3.0 had voided stays void, with no migration |
+
+`token` asks the leader. With none, it takes the last value that its directory has heard, and failing that its own clock, which it notes so that the next voiding from there is higher.
+Two things still rest on clocks: a token that names no voiding, and one that is made with no leader and voided from another directory.
+
+## A shut-out that is lost with the log
+
+| Option | Verdict |
+|---|---|
+| Keep it beside the log | It is on the same disks |
+| Write it in `authority.pem` | Someone must copy that to the controllers |
+| Believe the hosts' copies | Any host could shut out all others |
+| **Hosts keep a signed list that only grows, and give it back** | A let-in is a flag on one shut-out, so merging two lists is a union, whichever is older |
+
+From the loss until the first host that had heard asks again, the leader admits the key, and no design without a surviving copy at the leader can do better. It then shuts it out again.
+A stranger who joins with a voided token in those seconds stays, so the leader's message says to look at the list.
+
+Giving back the voiding would have locked out every sound host that had joined before it, since a forgotten host's certificate counts as a token of its age. So hosts now get a new certificate after each voiding.
+
+## An agent that restarts while the controllers are away
+
+Its copy of the roster now has the leader's term, so it can show a loss after a restart. With a topology file an agent keeps no such copy. It has no acknowledged transfer after a restart,
+and its shut-outs are in `authority.pem`, so only the alert is missed, and only if every node has restarted.
+
+## A node whose files have all gone back
+
+It refuses other hosts until it has heard a leader, and now hears one whatever its disk or rack script does. While no controller runs, it still admits an operator that was shut out since.
+
+| Option | Verdict |
+|---|---|
+| Admit no operator either | `mode pass-through` must work when the controllers are down, which is when it is needed |
+| Have the operator's command bring the newest shut-outs | A thief would leave them out |
+| Ask other hosts | Those that have just started admit no host. With none in reach, the choice is the same as before |
+
+A node that is cut off, with files from before the shut-out, has exactly the inputs of a sound node of a cluster in which nothing was shut out. No rule can have one refuse and the other obey.
+`JoiningTest` keeps that case as expected to fail.

@@ -1,0 +1,115 @@
+package io.foreflow.protocol.roster;
+
+import io.foreflow.common.model.HadoopRacks;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.net.ThisMachine;
+import io.foreflow.common.settings.Address;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Finds a host's address and rack, and never takes a failed look for the answer. It blocks, and one thread at a time uses it. */
+final class Whereabouts {
+    /** A site's script may be dear, and may rightly have no rack for this host. */
+    private static final int LOOKS_PER_RACK_MAX = 128;
+
+    record Place(String address, String rack) {}
+
+    /** Lists a machine's addresses. */
+    interface Addresses {
+        /** A real interface mostly comes before those that containers add. */
+        Addresses OF_THIS_MACHINE = () -> NetworkInterface.networkInterfaces()
+                .sorted(Comparator.comparingInt(NetworkInterface::getIndex))
+                .flatMap(NetworkInterface::inetAddresses);
+
+        Stream<InetAddress> list() throws IOException;
+    }
+
+    private final JoinSettings settings;
+    private final List<Address> controllers;
+    private final BiFunction<String, String, Optional<String>> racks;
+    private final Addresses own;
+    private volatile Optional<Place> last = Optional.empty();
+    private int looks;
+
+    Whereabouts(
+            JoinSettings settings,
+            List<Address> controllers,
+            BiFunction<String, String, Optional<String>> racks,
+            Addresses own) {
+        this.own = own;
+        this.settings = settings;
+        this.controllers = controllers;
+        this.racks = racks;
+    }
+
+    /** Safe from any thread, and it never waits. */
+    Optional<Place> last() {
+        return last;
+    }
+
+    /** For a host that has yet to join, and may have been renamed. */
+    Place lookAfresh(String name, Roster known) throws IOException {
+        last = Optional.empty();
+        return look(name, known);
+    }
+
+    /** A rack that has been found stands while the address does, since a new one restarts the agent. */
+    Place look(String name, Roster known) throws IOException {
+        String address = settings.address().isPresent() ? settings.address().get() : findAddress(name, known);
+        looks++;
+        boolean isRackDue = Integer.bitCount(looks) == 1 || looks % LOOKS_PER_RACK_MAX == 0;
+        Place place = last.filter(earlier ->
+                        earlier.address.equals(address) && !(isRackDue && earlier.rack.equals(HadoopRacks.DEFAULT)))
+                .orElseGet(() -> new Place(
+                        address,
+                        settings.rack().or(() -> racks.apply(name, address)).orElse(HadoopRacks.DEFAULT)));
+        last = Optional.of(place);
+        return place;
+    }
+
+    private String findAddress(String name, Roster known) throws IOException {
+        Optional<Address> held = last.map(place -> new Address(place.address, 0))
+                .filter(earlier ->
+                        !earlier.isLoopback() && Network.isOwn(earlier.resolve().getAddress()));
+        if (held.isPresent() && new Address(name, 0).resolve().isUnresolved()) {
+            // The name server may only be away.
+            return held.get().host();
+        }
+        String found = ThisMachine.addressOf(name, controllers);
+        if (!new Address(found, 0).isLoopback() || controllers.stream().allMatch(Whereabouts::isWrittenAsLoopback)) {
+            return found;
+        }
+        // The controller is on this machine, and other machines know it by a name that is loopback only here.
+        List<Address> others = known.members().stream()
+                .filter(member -> !member.getName().equals(name))
+                .map(member ->
+                        new Address(member.getAddress(), controllers.get(0).port()))
+                .filter(other -> !other.isLoopback())
+                .limit(1)
+                .toList();
+        String facing = ThisMachine.addressOf(
+                name, Stream.concat(controllers.stream(), others.stream()).toList());
+        return new Address(facing, 0).isLoopback() ? findOuterAddress().orElse(facing) : facing;
+    }
+
+    private static boolean isWrittenAsLoopback(Address controller) {
+        return controller.host().equalsIgnoreCase("localhost")
+                || (Network.isNumeric(controller.host()) && controller.isLoopback());
+    }
+
+    private Optional<String> findOuterAddress() throws IOException {
+        return own.list()
+                .filter(address -> address instanceof Inet4Address
+                        && !address.isLoopbackAddress()
+                        && !address.isLinkLocalAddress())
+                .map(InetAddress::getHostAddress)
+                .findFirst();
+    }
+}
