@@ -71,6 +71,8 @@ public record Signer(X509Certificate authority, PrivateKey key) {
     }
 
     /**
+     * The text of a {@link Token}.
+     *
      * @param voiding the last so far
      * @param trusted every authority that a controller's certificate may be from
      */

@@ -30,9 +30,7 @@ class FaultyHostTest {
         Host full = cluster.join("full");
         patiently().until(() -> full.admits(lost.files.tls()));
         X509Certificate before = full.certificates().own();
-        Path copy = full.files.directory().resolve("roster");
-        Files.delete(copy);
-        Files.createDirectory(copy);
+        Path copy = cluster.failDisk(full);
 
         cluster.order(Order.newBuilder().setShutOut("lost"));
 

@@ -184,6 +184,19 @@ final class JoinedCluster implements AutoCloseable {
                         .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8)))));
     }
 
+    /** The host can save nothing until the path that this returns is deleted. */
+    Path failDisk(Host host) {
+        Path copy = host.files.directory().resolve("roster");
+        return patiently()
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            Files.deleteIfExists(copy);
+                            return Files.createDirectory(copy);
+                        },
+                        Files::isDirectory);
+    }
+
     /** Makes a machine from another's image. */
     JoinedFiles copy(Host original, String machine) throws IOException {
         JoinedFiles copy = new JoinedFiles(Files.createDirectory(root.resolve(machine)), original.files.name());

@@ -66,10 +66,14 @@ class SigningTest {
     }
 
     private TlsFiles start() throws IOException {
+        return signingOf(site, state).ownFiles();
+    }
+
+    static Signing signingOf(Path site, Path state) throws IOException {
         RosterSettings join = SettingsFile.parse(
                 "{authority: '%1$s/authority.pem', key: '%1$s/authority.key'}".formatted(site), RosterSettings.class);
         ReplicaConfig replica = SettingsFile.parse(
                 "{id: 0, peers: ['127.0.0.1:7601'], directory: '%s'}".formatted(state), ReplicaConfig.class);
-        return new Signing(join, replica).ownFiles();
+        return new Signing(join, replica);
     }
 }

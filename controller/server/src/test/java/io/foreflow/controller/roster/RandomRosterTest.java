@@ -1,0 +1,258 @@
+package io.foreflow.controller.roster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.common.authority.Authority;
+import io.foreflow.common.authority.Signer;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.NodeKey;
+import io.foreflow.protocol.roster.Roster;
+import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
+import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.RosterAnswer;
+import io.foreflow.wire.roster.RosterChange;
+import io.foreflow.wire.roster.RosterQuestion;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Real leaders' desks and certificates, and played hosts, under random orders, clocks, failovers and losses of the log.
+ * {@code -Dseeds} asks for more. {@code RandomJoiningTest} has the hosts' own code.
+ */
+class RandomRosterTest implements RosterLog {
+    private static final int STEPS = 40;
+
+    private final class Machine {
+        final String name;
+        final NodeKey key;
+        final String address = "192.0.2." + ++serial;
+        final String rack = "/r" + random.nextInt(3);
+        Optional<X509Certificate> certificate = Optional.empty();
+        Roster copy = Roster.EMPTY;
+        boolean isClone;
+
+        Machine(String name, NodeKey key) {
+            this.name = name;
+            this.key = key;
+        }
+
+        boolean isTakenWith(X509Certificate credential) {
+            RosterQuestion.Builder question = RosterQuestion.newBuilder()
+                    .setClaim(Claim.newBuilder()
+                            .setName(name)
+                            .setAddress(address)
+                            .setRackName(rack)
+                            .setUnguided(isClone)
+                            .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
+                            .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8)))));
+            if (!log.contains(copy)) {
+                question.setLostTerm(1).setLostCharter(copy.charter());
+            }
+            RosterAnswer answer = desk.answer(question.build(), credential).join();
+            if (!answer.getCertificate().isEmpty()) {
+                certificate =
+                        Optional.of(Certificates.parse(answer.getCertificate()).get(0));
+            }
+            copy = answer.hasChange() ? roster() : copy;
+            return answer.hasChange();
+        }
+
+        boolean isTaken() {
+            return certificate.filter(this::isTakenWith).isPresent() || isTakenWith(token);
+        }
+    }
+
+    private final List<Roster> log = new ArrayList<>(List.of(Roster.EMPTY));
+    private final List<Machine> sound = new ArrayList<>();
+    private final List<Machine> shutOut = new ArrayList<>();
+    private final List<String> barredNames = new ArrayList<>();
+    private final List<X509Certificate> voided = new ArrayList<>();
+    private Random random;
+    private Signer signer;
+    private Signing signing;
+    private Network network;
+    private X509Certificate operator;
+    private X509Certificate token;
+    private Desk desk;
+    private long term;
+    private int serial;
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 8));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noShutOutKeyOrVoidedTokenEverGetsInAndEverySoundHostServes(long seed, @TempDir Path site) throws IOException {
+        random = new Random(seed);
+        operator = Certificates.read(Authority.in(site).issue(NodeId.OPERATOR)).own();
+        signer = Authority.in(site).signer();
+        signing = SigningTest.signingOf(site, site);
+        network = Network.of(Optional.of(signing.ownFiles()));
+        elect();
+        makeToken();
+        join("witness");
+
+        for (int step = 0; step < STEPS; step++) {
+            takeStep();
+            for (Machine lost : shutOut) {
+                assertThat(lost.isTaken()).as("%s at step %d", lost.name, step).isFalse();
+                assertThat(roster().objectionTo(lost.certificate.orElseThrow())).isPresent();
+            }
+            if (!shutOut.isEmpty()) {
+                assertThat(new Machine("renamed", pick(shutOut).key).isTaken()).isFalse();
+                assertThat(new Machine("stranger", NodeKey.create()).isTakenWith(pick(voided)))
+                        .isFalse();
+            }
+        }
+
+        for (Machine host : sound) {
+            assertThat(host.isTaken()).as(host.name).isTrue();
+            assertServes(host);
+        }
+    }
+
+    private void takeStep() throws IOException {
+        Machine host = pick(sound);
+        switch (random.nextInt(9)) {
+            case 0 -> elect();
+            case 1 -> loseLog();
+            case 2 -> order(Order.newBuilder().setRetire(host.name));
+            case 3 -> voidTokens(Order.newBuilder().setVoidTokens(true));
+            case 4 -> cloneAndRename(host);
+            case 5 -> shutOut(host);
+            case 6 -> letIn();
+            default -> join("h" + serial);
+        }
+    }
+
+    private void join(String name) {
+        Machine host = new Machine(name, NodeKey.create());
+        assertThat(host.isTaken()).as("%s with the newest token", name).isTrue();
+        sound.add(host);
+    }
+
+    private void cloneAndRename(Machine original) {
+        assertThat(original.isTaken()).isTrue();
+        Machine clone = new Machine(original.name, original.key);
+        clone.certificate = original.certificate;
+        clone.isClone = true;
+        clone.isTaken();
+        assertServes(original);
+        join("h" + serial);
+    }
+
+    private void shutOut(Machine host) throws IOException {
+        if (sound.indexOf(host) > 0) {
+            voidTokens(Order.newBuilder().setShutOut(host.name));
+            sound.remove(host);
+            shutOut.add(host);
+            barredNames.add(host.name);
+        }
+    }
+
+    private void letIn() {
+        if (!barredNames.isEmpty()) {
+            String name = barredNames.remove(random.nextInt(barredNames.size()));
+            order(Order.newBuilder().setLetIn(name));
+            join(name);
+        }
+    }
+
+    /** One host has heard everything. All come back in any order, and those that are shut out may be the first. */
+    private void loseLog() {
+        assertThat(sound.get(0).isTaken()).isTrue();
+        log.subList(1 + random.nextInt(log.size()), log.size()).clear();
+        elect();
+        List<Machine> all = new ArrayList<>(sound);
+        all.addAll(shutOut);
+        Collections.shuffle(all, random);
+        all.forEach(Machine::isTaken);
+    }
+
+    private void voidTokens(Order.Builder order) throws IOException {
+        order(order.setVoidingMin(wrongTime().getEpochSecond()));
+        voided.add(token);
+        makeToken();
+    }
+
+    private void makeToken() throws IOException {
+        token = Certificates.parse(signer.token(
+                        wrongTime(), Duration.ofDays(30), roster().charter().getVoiding(), List.of()))
+                .get(0);
+    }
+
+    private void order(Order.Builder order) {
+        desk.answer(RosterQuestion.newBuilder().setOrder(order).build(), operator)
+                .join();
+    }
+
+    private void elect() {
+        term++;
+        desk = new Desk(this, network, Optional.of(signing), () -> 0, InstantSource.fixed(wrongTime()));
+    }
+
+    /** Wrong enough for retired hosts' numbers to be used again. */
+    private Instant wrongTime() {
+        return Instant.now().plus(Duration.ofHours(random.nextInt(-100, 100)));
+    }
+
+    private void assertServes(Machine host) {
+        X509Certificate own = host.certificate.orElseThrow();
+        assertThat(roster().objectionTo(own)).isEmpty();
+        assertThat(roster().numberedBy(own).orElseThrow())
+                .extracting(Member::getName, Member::getAddress, Member::getState)
+                .containsExactly(host.name, host.address, Member.State.SERVING);
+    }
+
+    private <T> T pick(List<T> some) {
+        return some.get(random.nextInt(some.size()));
+    }
+
+    @Override
+    public long term() {
+        return term;
+    }
+
+    @Override
+    public Roster roster() {
+        return log.get(log.size() - 1);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirm(long led) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean leaveBehind(long led, NodeId witness, long forgottenTerm) {
+        return false;
+    }
+
+    @Override
+    public void recordLoss(long led) {}
+
+    @Override
+    public void commit(long led, RosterChange change) {
+        log.add(roster().with(change));
+    }
+}
