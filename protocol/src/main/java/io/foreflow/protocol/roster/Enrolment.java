@@ -126,11 +126,11 @@ public final class Enrolment {
     }
 
     private void enrol() throws IOException {
-        Claim.Builder claim = claim(files.key(), whereabouts.lookAfresh(files.name(), client.roster()))
-                .setUnguided(true);
+        Claim.Builder claim =
+                claim(whereabouts.lookAfresh(files.name(), client.roster())).setUnguided(true);
         String certificate = files.findNumber().isPresent()
                 ? askAsMember(Certificates.read(files.tls()), claim)
-                : askAsNewcomer(claim, "");
+                : askAsNewcomer(claim, files.key(), "");
         newest = new Copy(client.roster(), client.term(), certificate);
         saveNewest();
     }
@@ -140,9 +140,7 @@ public final class Enrolment {
         Certificates shown = unread.isEmpty() ? own : renewed(own, unread);
         Optional<Place> found = whereabouts.last();
         Member listed = client.roster().numberedBy(shown.own()).orElse(Member.getDefaultInstance());
-        Claim.Builder claim = claim(
-                new NodeKey(own.own().getPublicKey(), own.key()),
-                found.orElse(new Place(listed.getAddress(), listed.getRackName())));
+        Claim.Builder claim = claim(found.orElse(new Place(listed.getAddress(), listed.getRackName())));
         String given = askAsMember(shown, claim.setRemembered(found.isEmpty()).setUnguided(unguided));
         // A leader whose clock is far behind signs certificates that have expired.
         boolean takesIt = !given.isEmpty() && (isGood(renewed(own, given)) || !isGood(shown));
@@ -223,25 +221,25 @@ public final class Enrolment {
             return client.ask(own, RosterQuestion.newBuilder().setClaim(claim));
         } catch (IOException asMember) {
             try {
-                return askAsNewcomer(claim, own.ownPem());
+                return askAsNewcomer(claim, new NodeKey(own.own().getPublicKey(), own.key()), own.ownPem());
             } catch (IOException | BadInputException asNewcomer) {
                 throw asMember;
             }
         }
     }
 
-    private String askAsNewcomer(Claim.Builder claim, String witness) throws IOException {
+    private String askAsNewcomer(Claim.Builder claim, NodeKey key, String witness) throws IOException {
+        claim.setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
+                .setSignature(ByteString.copyFrom(key.sign(files.name().getBytes(UTF_8))));
         return client.ask(
                 settings.readCredentials(),
                 RosterQuestion.newBuilder().setClaim(claim).setWitness(witness));
     }
 
-    private Claim.Builder claim(NodeKey key, Place place) {
+    private Claim.Builder claim(Place place) {
         return Claim.newBuilder()
                 .setName(files.name())
                 .setAddress(place.address())
-                .setRackName(place.rack())
-                .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
-                .setSignature(ByteString.copyFrom(key.sign(files.name().getBytes(UTF_8))));
+                .setRackName(place.rack());
     }
 }
