@@ -54,6 +54,14 @@
         <exclude>yarn/node-health.sh</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>target</directory>
+      <outputDirectory>.</outputDirectory>
+      <fileMode>0644</fileMode>
+      <includes>
+        <include>SHA256SUMS</include>
+      </includes>
+    </fileSet>
     <!-- These two take no file, and only make an entry. -->
     <fileSet>
       <directory>src</directory>

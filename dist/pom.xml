@@ -46,10 +46,44 @@
         </configuration>
         <executions>
           <execution>
+            <id>stage</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <formats>dir</formats>
+              <finalName>staged</finalName>
+            </configuration>
+          </execution>
+          <execution>
             <phase>package</phase>
             <goals>
               <goal>single</goal>
             </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- By these sums `install` tells a copy that was cut short. -->
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <skip>${assembly.skipAssembly}</skip>
+              <workingDirectory>${project.build.directory}</workingDirectory>
+              <executable>sh</executable>
+              <arguments>
+                <argument>-ec</argument>
+                <argument>(cd staged/staged; find foreflow agent/*.jar lib -type f | sort | xargs sha256sum) >SHA256SUMS; rm -r staged</argument>
+              </arguments>
+            </configuration>
           </execution>
         </executions>
       </plugin>

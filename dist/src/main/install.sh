@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs this release on this machine, and starts the nodes whose folders from `foreflow init` are named.
-# Running it again changes only what differs, and restarts those nodes.
+# Every file is replaced by a rename, so it can be stopped anywhere. Running it again finishes the work, and restarts those nodes.
 set -eu
 umask 022
 
@@ -11,6 +11,7 @@ usage="usage: install [--user USER] [--no-hook] FOLDER...
 servers='org\.apache\.(spark\.deploy\.(worker\.Worker|ExternalShuffleService)|hadoop\.yarn\.server\.nodemanager\.NodeManager)'
 release=$(dirname -- "$(readlink -f -- "$0")")
 home=/opt/foreflow
+watch_seconds=10
 
 fail() {
     echo "install: $1" >&2
@@ -22,69 +23,138 @@ find_servers() {
     pgrep -f "^[^ ]*java .*$servers" || true
 }
 
-as_user() {
-    if [ "$(id -u "$user")" = 0 ]; then "$@"; else runuser -u "$user" -- "$@"; fi
+# run_as USER COMMAND...
+run_as() (
+    who=$1
+    shift
+    cd /
+    if [ "$(id -u "$who")" = 0 ]; then "$@"; else runuser -u "$who" -- "$@"; fi
+)
+
+# A key of the agent's settings whose value is a path.
+setting() {
+    sed -n "s/^$1: *[\"']\{0,1\}\([^\"'#]*[^\"'#[:space:]]\).*/\1/p" "$agent/agent.yaml"
 }
 
+require_java_for() {
+    run_as "$1" "$java_home/bin/java" -version >/dev/null 2>&1 ||
+        fail "the user $1 cannot run $java_home/bin/java; set JAVA_HOME to a Java that every user can read"
+}
+
+# settle FILE: gives FILE.new its name.
+settle() {
+    sync "$1.new"
+    mv -f "$1.new" "$1"
+}
+
+# put FILE OPTION...: copies it to /etc/foreflow, with those options of install(1).
+put() {
+    from=$1 to=/etc/foreflow/${1##*/}
+    shift
+    install -D "$@" "$from" "$to.new"
+    settle "$to"
+}
+
+# File by file, since an executor's option needs the hook's jar to be there at every moment.
 copy_release() {
-    target=/opt/$(basename -- "$release")
-    if [ ! -e "$target" ]; then
-        rm -rf "$target.new"
-        cp -R "$release" "$target.new"
-        chmod -R a+rX,go-w "$target.new"
-        mv "$target.new" "$target"
-    fi
+    target=/opt/${release##*/}
+    rm -rf "$target.new"
+    cp -R "$release" "$target.new"
+    chmod -R a+rX,go-w "$target.new"
+    sync -f "$target.new"
+    for jar in "$target"/lib/*.jar; do [ -e "$target.new/lib/${jar##*/}" ] || rm -f "$jar"; done
+    (cd "$target.new" && find .) | while read -r file; do
+        if [ -d "$target.new/$file" ]; then mkdir -p "$target/$file"; else mv -f "$target.new/$file" "$target/$file"; fi
+    done
+    rm -r "$target.new"
     [ "$target" = "$home" ] || ln -sfnT "$target" "$home"
     ln -sf "$home/foreflow" /usr/local/bin/foreflow
-    install -d /etc/foreflow
+    echo "$home is now ${release##*/}."
+}
+
+# added_lines NEW OLD: the lines of the old unit's service whose keys the new one does not set, such as rights for tables.
+added_lines() {
+    awk -F' *=' '
+        { sub(/^[ \t]+/, "") }
+        NR == FNR { ours[$1]; next }
+        !continued && /^\[/ { section = $0 }
+        !continued { keeps = section ~ /^\[Service]/ && /^[A-Za-z]+ *=/ && !($1 in ours) &&
+            !/^(Environment="JAVA_HOME=[^"]*"|RestartPreventExitStatus=2)$/ }
+        keeps { print }
+        { continued = /\\$/ }' "$1" "$2"
 }
 
 # start NODE USER
 start() {
-    unit=/etc/systemd/system/foreflow-$1.service
-    sed "s/^User=.*/User=$2/" "$home/systemd/foreflow-$1.service" >"$unit"
-    printf '\n[Service]\nEnvironment="JAVA_HOME=%s"\n' "$java_home" >>"$unit"
+    name=foreflow-$1
+    unit=/etc/systemd/system/$name.service
+    {
+        sed "s/^User=.*/User=$2/" "$home/systemd/$name.service"
+        printf '\n[Service]\nEnvironment="JAVA_HOME=%s"\n' "$java_home"
+        [ ! -e "$unit" ] || added_lines "$home/systemd/$name.service" "$unit"
+    } >"$unit.new"
+    settle "$unit"
     systemctl daemon-reload
-    systemctl enable --quiet "foreflow-$1"
-    systemctl restart "foreflow-$1"
-    echo "Started foreflow-$1 as $2. Its log: journalctl -u foreflow-$1"
+    systemctl enable --quiet "$name"
+    systemctl restart "$name"
+    started="$started $name"
+}
+
+# It cannot wait for a leader, since the other controllers may be installed after this one.
+watch_nodes() {
+    for _ in $(seq $((watch_seconds * 10))); do
+        sleep 0.1
+        for name in $started; do
+            systemctl is-active --quiet "$name" || {
+                journalctl --unit "$name" --lines 10 --output cat >&2 || true
+                fail "$name does not stay up. Its log says why: journalctl -u $name"
+            }
+        done
+    done
+    for name in $started; do echo "Started $name, which has run for $watch_seconds s. Its log: journalctl -u $name"; done
 }
 
 # Jobs often run as the agent's user, so the authority's key has a user of its own.
 install_controller() {
-    id foreflow >/dev/null 2>&1 || useradd --system foreflow
-    install -m 644 "$1/controller.yaml" "$1/authority.pem" /etc/foreflow
-    install -m 600 -o foreflow "$1/authority.key" /etc/foreflow
+    put "$1/controller.yaml" -m 644
+    put "$1/authority.pem" -m 644
+    put "$1/authority.key" -m 600 -o foreflow
     start controller foreflow
 }
 
 install_agent() {
-    install -m 644 "$1/agent.yaml" /etc/foreflow
-    [ ! -e "$1/token.pem" ] || install -m 600 -o "$user" "$1/token.pem" /etc/foreflow
+    put "$1/agent.yaml" -m 644
+    [ ! -e "$1/token.pem" ] || put "$1/token.pem" -m 600 -o "$user"
     start agent "$user"
 }
 
+# add_hook SCRIPT VARIABLE
 # Java would refuse to start if the jar were missing, hence the test in the line.
+add_hook() {
+    script=$(readlink -f -- "$1") jar=$home/agent/foreflow-hook.jar
+    ! grep -Eqs "^[^#]*$2=.*(javaagent:[^ ]*hook|foreflow['\"]? hook)" "$script" || return 0
+    if [ -e "$script" ]; then cp -af "$script" "$script.new"; else : >"$script.new"; fi
+    # shellcheck disable=SC2016  # The framework's script expands it.
+    printf '\nif [ -r %s ]; then export %s="${%s:-} -javaagent:%s=%s"; fi\n' "$jar" "$2" "$2" "$jar" "$meeting" >>"$script.new"
+    settle "$script"
+    echo "Added the hook to $2 in $1, for the server's next start."
+}
+
 load_hook() {
     if [ -e "$conf/spark-env.sh" ] || [ -e "$conf/spark-defaults.conf" ]; then
-        script=$conf/spark-env.sh variable=SPARK_WORKER_OPTS
+        # Spark's shuffle service runs in the worker, or in a process of its own.
+        add_hook "$conf/spark-env.sh" SPARK_WORKER_OPTS
+        add_hook "$conf/spark-env.sh" SPARK_SHUFFLE_OPTS
     else
-        script=$conf/yarn-env.sh variable=YARN_NODEMANAGER_OPTS
-    fi
-    jar=$home/agent/foreflow-hook.jar
-    if ! grep -qs '^[^#]*foreflow-hook' "$script"; then
-        # shellcheck disable=SC2016  # The framework's script expands it.
-        printf '\nif [ -r %s ]; then export %s="${%s:-} -javaagent:%s=/run/foreflow"; fi\n' \
-            "$jar" "$variable" "$variable" "$jar" >>"$script"
-        echo "Added the hook to $script, for the server's next start."
+        add_hook "$conf/yarn-env.sh" YARN_NODEMANAGER_OPTS
     fi
     for pid in $(find_servers); do
-        (cd / && as_user "$home/foreflow" hook --attach "$pid") ||
+        run_as "$user" "$home/foreflow" hook --dir "$meeting" --attach "$pid" ||
             echo "install: process $pid gets the hook only when it is next started" >&2
     done
 }
 
-user='' hook=yes controller='' agent=''
+user='' hook=yes controller='' agent='' started=''
 while [ $# -gt 0 ]; do
     case $1 in
     --user) [ $# -gt 1 ] || fail "$usage" && user=$2 && shift ;;
@@ -100,26 +170,38 @@ while [ $# -gt 0 ]; do
     shift
 done
 
-# Everything is checked before anything is changed.
+# Everything is checked before anything is changed, but for the controller's user, whom a check needs.
 [ -n "$controller$agent" ] || fail "$usage"
 [ "$(id -u)" = 0 ] || fail "run this as root"
 [ -d /run/systemd/system ] || fail "this machine does not run systemd; see \"By hand\" in docs/install.md"
+(cd "$release" && sha256sum --check --strict --quiet SHA256SUMS) || fail "$release is incomplete or damaged; copy it again"
 java=$(command -v "${JAVA_HOME:+$JAVA_HOME/bin/}java") && "$release/foreflow" --version >/dev/null ||
     fail "Foreflow needs Java 17 or newer, on PATH or at JAVA_HOME"
 java_home=$(dirname -- "$(dirname -- "$java")")
-[ -z "$controller" ] || "$release/foreflow" controller --check --config "$controller/controller.yaml"
+if [ -n "$controller" ]; then
+    "$release/foreflow" controller --check --config "$controller/controller.yaml"
+    [ -s "$controller/authority.pem" ] && [ -s "$controller/authority.key" ] || fail "$controller lacks the authority's files; copy it again"
+    id foreflow >/dev/null 2>&1 || useradd --system foreflow
+    require_java_for foreflow
+fi
 if [ -n "$agent" ]; then
     "$release/foreflow" agent --check --config "$agent/agent.yaml"
-    conf=$(sed -n "s/^framework_conf: *[\"']\{0,1\}\([^\"'#]*[^\"'#[:space:]]\).*/\1/p" "$agent/agent.yaml")
+    conf=$(setting framework_conf)
+    meeting=$(setting hook)
+    meeting=${meeting:-/run/foreflow}
+    [ -z "$hook" ] || echo "$meeting" | grep -qx '/[[:alnum:]/._-]*' ||
+        fail "hook, '$meeting', cannot stand in a JVM's options; give a plain, absolute path, or give --no-hook"
     [ -z "$hook" ] || [ -d "$conf" ] || fail "framework_conf, '$conf', is no directory here; mend agent.yaml, or give --no-hook"
     [ -z "$hook" ] || ! grep -Eqs '^\s*spark\.master[ =:	]+yarn' "$conf/spark-defaults.conf" ||
         fail "on YARN, give framework_conf Hadoop's directory, or give --no-hook"
     [ -n "$user" ] || user=$(for pid in $(find_servers); do stat -c %U "/proc/$pid"; done | sort -u)
     [ -n "$user" ] || fail "cannot tell who owns the shuffle files; give --user"
     id "$user" >/dev/null 2>&1 || fail "there is no user '$user'; name the owner of the shuffle files with --user"
+    require_java_for "$user"
 fi
 
 copy_release
 [ -z "$controller" ] || install_controller "$controller"
 [ -z "$agent" ] || install_agent "$agent"
+watch_nodes
 [ -z "$agent" ] || [ -z "$hook" ] || load_hook

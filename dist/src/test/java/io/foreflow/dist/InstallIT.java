@@ -1,7 +1,6 @@
 package io.foreflow.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -20,11 +19,8 @@ class InstallIT {
 
     @Test
     void fiveCommandsLeadFromTheArchiveToAManagedShuffleAndNoFileDiffersByHost() throws Exception {
-        assumeTrue(
-                inNamespaces("ip link add rack type bridge && ip link add host type veth")
-                                .waitFor()
-                        == 0,
-                "it takes iproute2 and user namespaces");
+        Namespaces namespaces = new Namespaces(work);
+        namespaces.assumeAvailable();
         String page = Files.readString(Path.of("../docs/install.md"));
         List<String> commands = page.substring(0, page.indexOf("## More hosts"))
                 .lines()
@@ -38,7 +34,7 @@ class InstallIT {
                 work.resolve(archive), Path.of("target", archive).toAbsolutePath());
         linkSpark();
 
-        int status = inNamespaces("exec \"$RIG\"").waitFor();
+        int status = namespaces.run("exec \"$RIGS/three-hosts/run.sh\"");
 
         assertThat(status).as(this::logs).isZero();
         assertThat(work.resolve("job.log"))
@@ -52,7 +48,7 @@ class InstallIT {
             assertThat(settingsOf(host)).hasSize(5).isEqualTo(settingsOf("host1"));
             assertThat(work.resolve(host + "/opt/spark/conf/spark-env.sh"))
                     .content()
-                    .containsOnlyOnce("-javaagent:/opt/foreflow/");
+                    .containsOnlyOnce("SPARK_WORKER_OPTS:-} -javaagent:/opt/foreflow/");
         }
         assertThat(Files.readAllLines(work.resolve("memory.txt")))
                 .as("each controller's memory")
@@ -69,23 +65,6 @@ class InstallIT {
         for (int i = 0; i < libraries.length; i++) {
             Files.createSymbolicLink(jars.resolve(i + ".jar"), Path.of(libraries[i]));
         }
-    }
-
-    private Process inNamespaces(String script) throws IOException {
-        String command = "PATH=$PATH:/usr/sbin:/sbin timeout -s KILL 600"
-                + " unshare --user --map-root-user --net --pid --mount-proc --kill-child sh -ec \"$0\"";
-        ProcessBuilder builder = new ProcessBuilder("sh", "-c", command, script);
-        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        builder.environment()
-                .put(
-                        "RIG",
-                        Path.of("src/test/resources/three-hosts/run.sh")
-                                .toAbsolutePath()
-                                .toString());
-        return builder.directory(work.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(work.resolve("rig.log").toFile())
-                .start();
     }
 
     private Map<String, String> settingsOf(String host) throws IOException {

@@ -1,6 +1,7 @@
 package io.foreflow.common.net;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.MachineFaultException;
 import io.foreflow.common.settings.Address;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -37,10 +38,11 @@ public final class ThisMachine {
                             .isPresent());
         }
         if (found.size() != 1) {
-            // A name that does not resolve may only be late.
+            // A name that does not resolve may only be late, and so may this machine's address.
             machines.forEach(ListenException::resolve);
-            throw new BadInputException(
-                    "cannot tell which of " + machines + " is this machine, " + hostName() + "; give '" + key + "'");
+            String why =
+                    "cannot tell which of " + machines + " is this machine, " + hostName() + "; give '" + key + "'";
+            throw found.isEmpty() ? new MachineFaultException(why) : new BadInputException(why);
         }
         return found.get(0);
     }

@@ -3,6 +3,7 @@ package io.foreflow.common.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,13 @@ class ThisMachineTest {
                 .isEqualTo(2);
         assertThat(ThisMachine.findAmong(List.of(ELSEWHERE, Address.loopback(1)), "id"))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void anAddressMayOnlyBeLate() {
+        assertThatThrownBy(() -> ThisMachine.findAmong(List.of(ELSEWHERE), "id"))
+                .isInstanceOfSatisfying(BadInputException.class, fault -> assertThat(fault.exitStatus())
+                        .isOne());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.foreflow.agent.process;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.foreflow.common.net.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,13 +13,29 @@ import io.netty.channel.unix.DomainDatagramPacket;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Tells systemd from the event loop that the agent is alive, so that a unit with {@code WatchdogSec} replaces one that hangs. */
 public final class Watchdog {
     private static final int SIGNS_PER_LIMIT = 4;
 
+    /** A start that waits for no longer is spared the thread. */
+    private static final long USUAL_WAIT_MILLIS = 2000;
+
     private Watchdog() {}
+
+    /** For a wait that is no hang, such as a first start's for a leader. systemd counts from the start. */
+    public static void feedUntil(CompletableFuture<?> over, Map<String, String> environment) {
+        CompletableFuture.delayedExecutor(USUAL_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .execute(() -> {
+                    if (!over.isDone()) {
+                        EventLoop loop = Network.nativeLoop("watchdog");
+                        feed(loop, environment);
+                        var unused = over.thenRunAsync(() -> Network.stop(loop));
+                    }
+                });
+    }
 
     /** It does nothing unless the environment names a watchdog, as {@code sd_watchdog_enabled(3)} describes. */
     public static void feed(EventLoop loop, Map<String, String> environment) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -41,7 +42,10 @@ public final class AgentCommand implements Callable<Integer> {
         ProgramFiles.keepCached();
         AgentConfig config =
                 SettingsFile.read(file.toAbsolutePath(), AgentConfig.class).value();
+        CompletableFuture<Void> joined = new CompletableFuture<>();
+        Watchdog.feedUntil(joined, System.getenv());
         Cluster cluster = Cluster.enter(config);
+        joined.complete(null);
         Agent agent = new Agent(cluster);
         HostClaim.take(cluster.config());
         agent.start();

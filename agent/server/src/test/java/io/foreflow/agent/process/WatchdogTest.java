@@ -15,22 +15,24 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WatchdogTest {
     @TempDir
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void systemdHearsFromTheLoopAgainAndAgain(boolean hasFile) throws InterruptedException {
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void systemdHearsFromTheLoopAgainAndAgain(boolean hasFile, boolean waitsToJoin) throws InterruptedException {
         String name = hasFile ? directory.resolve("notify").toString() : "@" + UUID.randomUUID();
         BlockingQueue<String> heard = new LinkedBlockingQueue<>();
         EventLoop loop = Network.nativeLoop("watchdog-test");
+        CompletableFuture<Void> joined = new CompletableFuture<>();
         try {
             new Bootstrap()
                     .group(loop)
@@ -44,11 +46,17 @@ class WatchdogTest {
                     .bind(new DomainSocketAddress(name.replace('@', '\0')))
                     .sync();
 
-            Watchdog.feed(loop, Map.of("NOTIFY_SOCKET", name, "WATCHDOG_USEC", "40000"));
+            Map<String, String> environment = Map.of("NOTIFY_SOCKET", name, "WATCHDOG_USEC", "40000");
+            if (waitsToJoin) {
+                Watchdog.feedUntil(joined, environment);
+            } else {
+                Watchdog.feed(loop, environment);
+            }
 
             assertThat(heard.poll(1, TimeUnit.MINUTES)).isEqualTo("WATCHDOG=1");
             assertThat(heard.poll(1, TimeUnit.MINUTES)).isEqualTo("WATCHDOG=1");
         } finally {
+            joined.complete(null);
             Network.stop(loop);
         }
     }

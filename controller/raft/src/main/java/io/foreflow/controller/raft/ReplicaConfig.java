@@ -4,6 +4,8 @@ import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.Size;
+import io.foreflow.controller.raft.disk.DiskStorage;
+import io.foreflow.controller.raft.logic.Membership;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,12 @@ public record ReplicaConfig(
                 directory,
                 electionTimeout,
                 quota);
+    }
+
+    /** Refuses, as a start would, a directory that belongs to other replicas. One may be running in it. */
+    public void checkDirectory() {
+        DiskStorage.peekAtBallot(directory)
+                .ifPresent(ballot -> Membership.check(onThisMachine().id(), peers, ballot));
     }
 
     public int id() {

@@ -1,6 +1,7 @@
 package io.foreflow.controller.raft.disk;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.MachineFaultException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -19,7 +20,16 @@ record Directory(Path path) {
     /** Stored in every file. A release reads its own version and all earlier ones. */
     static final int FORMAT_VERSION = 1;
 
-    static final class UnknownFormatException extends IOException {
+    /** The files could be read, and are not what they should be. */
+    static class DamageException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        DamageException(String message) {
+            super(message);
+        }
+    }
+
+    static final class UnknownFormatException extends DamageException {
         private static final long serialVersionUID = 1L;
 
         UnknownFormatException(int version) {
@@ -109,7 +119,7 @@ record Directory(Path path) {
                         + " Nothing was changed. Run this as that user, as with 'sudo -u " + owner + "'");
             }
         } catch (IOException e) {
-            throw BadInputException.ofFile(path + " cannot be read", e);
+            throw new MachineFaultException(path + " cannot be read", e);
         }
     }
 
@@ -127,7 +137,7 @@ record Directory(Path path) {
                 }
             }
         } catch (IOException e) {
-            throw BadInputException.ofFile(path + " cannot be read", e);
+            throw new MachineFaultException(path + " cannot be read", e);
         }
     }
 

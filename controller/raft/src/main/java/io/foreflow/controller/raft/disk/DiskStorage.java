@@ -4,12 +4,15 @@ import static io.foreflow.controller.raft.disk.Directory.on;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Chores;
+import io.foreflow.common.MachineFaultException;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.controller.raft.logic.Storage;
 import io.foreflow.controller.raft.logic.StoredState;
+import io.foreflow.wire.replica.Ballot;
 import io.foreflow.wire.replica.LogRecord;
 import io.foreflow.wire.replica.Piece;
 import io.foreflow.wire.replica.PieceRequest;
@@ -83,12 +86,29 @@ public final class DiskStorage implements Storage, AutoCloseable {
                                     .readInto(stored.ballot().get())),
                             stored.snapshot(),
                             stored.entries());
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (Directory.DamageException | InvalidProtocolBufferException | IllegalArgumentException e) {
             throw new BadInputException(
                     directory.path() + " cannot be used: " + e.getMessage()
                             + ". If the other replicas are sound, empty it, and it will be filled from them",
                     e);
+        } catch (IOException e) {
+            throw new MachineFaultException(directory.path() + " cannot be read", e);
         }
+    }
+
+    /** The last ballot in a directory that may be missing or in use. It is empty if the log cannot be read just now. */
+    public static Optional<Ballot> peekAtBallot(Path path) {
+        List<Ballot> ballots = new ArrayList<>();
+        try (SegmentLog log = new SegmentLog(new Directory(path), SEGMENT_BYTES, Runnable::run)) {
+            log.recover(record -> {
+                if (record.hasBallot()) {
+                    ballots.add(record.getBallot());
+                }
+            });
+        } catch (IOException e) {
+            // The start will say so.
+        }
+        return ballots.stream().reduce((earlier, later) -> later);
     }
 
     /** As {@link #recover} found it. */
@@ -204,7 +224,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
             }
             return file;
         } catch (IOException e) {
-            throw BadInputException.ofFile(path + " cannot be opened", e);
+            throw new MachineFaultException(path + " cannot be opened", e);
         }
     }
 

@@ -73,7 +73,7 @@ final class SegmentLog implements Closeable {
             }
             Segment segment = header.get();
             if (lastSequence > 0 && (sequence != lastSequence + 1 || segment.previousUsedBytes() != usedBytes)) {
-                throw new IOException("the log is damaged before " + LOG + "-" + sequence);
+                throw new Directory.DamageException("the log is damaged before " + LOG + "-" + sequence);
             }
             lastSequence = sequence;
             highestIndexBySequence.put(sequence, 0L);

@@ -49,7 +49,7 @@ record SnapshotFiles(Directory directory) {
         }
         long index = indexes.get(indexes.size() - 1);
         return verify(directory.file(SNAPSHOT, index), index)
-                .orElseThrow(() -> new IOException(SNAPSHOT + "-" + index + " is damaged"));
+                .orElseThrow(() -> new Directory.DamageException(SNAPSHOT + "-" + index + " is damaged"));
     }
 
     /** Returns the size in bytes. */

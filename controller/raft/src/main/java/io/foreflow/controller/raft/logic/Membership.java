@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
  * by its settings alone could count a quorum among the wrong peers, and lead beside the real leader. It is stored with
  * every ballot, and replicas pass it to each other. Owned by the loop, except where noted.
  */
-final class Membership {
+public final class Membership {
     final ClusterName name;
     final Generations generations;
     final Moves moves;
@@ -46,6 +46,11 @@ final class Membership {
                 was.getMovesList().stream()
                         .filter(move -> move.getReplica() < replicaCount)
                         .toList());
+    }
+
+    /** Throws what a start with this ballot would. */
+    public static void check(int self, List<Address> configured, Ballot ballot) {
+        var unused = new Membership(self, configured, new StoredState(Optional.of(ballot), Positions.START, List.of()));
     }
 
     Member member() {
@@ -135,7 +140,9 @@ final class Membership {
                 ? Optional.empty()
                 : Optional.of("replica.directory belongs to replica " + was.getReplica() + " of "
                         + was.getReplicaCount() + ", and the settings make it replica " + self + " of " + replicaCount
-                        + ". Put 'id' and 'peers' back. If most replicas are gone for good, see 'foreflow replica"
-                        + " recover'");
+                        + ". Put 'id' and 'peers' back. "
+                        + (was.getReplicaCount() == 1
+                                ? "To go on from a trial, see \"After a trial\" in docs/install.md"
+                                : "If most replicas are gone for good, see 'foreflow replica recover'"));
     }
 }

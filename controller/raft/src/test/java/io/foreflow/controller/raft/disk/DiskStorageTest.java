@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Size;
+import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.raft.logic.Positions;
 import io.foreflow.controller.raft.logic.StoredState;
 import io.foreflow.wire.replica.Ballot;
@@ -19,10 +21,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -173,6 +178,46 @@ class DiskStorageTest {
             assertThatThrownBy(storage::recover)
                     .isInstanceOf(BadInputException.class)
                     .hasMessageContaining("format 2");
+        }
+    }
+
+    @Test
+    void aDirectoryThatCannotBeOpenedOrReadIsAFaultThatMayPass() throws IOException {
+        Files.createDirectories(path.resolve("unopenable/lock"));
+        Files.createDirectories(path.resolve("unreadable/log-1"));
+
+        for (String name : List.of("unopenable", "unreadable")) {
+            assertThatThrownBy(() -> {
+                        try (DiskStorage storage = open(name)) {
+                            storage.recover();
+                        }
+                    })
+                    .hasMessageNotContaining("empty it")
+                    .isInstanceOfSatisfying(BadInputException.class, fault -> assertThat(fault.exitStatus())
+                            .isOne());
+        }
+    }
+
+    @Test
+    void settingsCanBeCheckedAgainstADirectoryThatIsInUse() {
+        Function<Integer, ReplicaConfig> oneOf = count -> new ReplicaConfig(
+                0,
+                Collections.nCopies(count, Address.loopback(1)),
+                path.resolve("trial"),
+                Duration.ofSeconds(1),
+                Optional.empty());
+        oneOf.apply(3).checkDirectory();
+        assertThat(path.resolve("trial")).doesNotExist();
+
+        try (DiskStorage storage = open("trial")) {
+            storage.recover();
+            storage.prepare();
+            LogRecord.Builder ballot = LogRecord.newBuilder();
+            ballot.getBallotBuilder().getMemberBuilder().setReplicaCount(1);
+            storage.write(List.of(ballot.build())).join();
+
+            oneOf.apply(1).checkDirectory();
+            assertThatThrownBy(oneOf.apply(3)::checkDirectory).hasMessageContaining("After a trial");
         }
     }
 

@@ -1,0 +1,93 @@
+package io.foreflow.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the archive's {@code install} on one host, where something goes wrong. */
+class InstallFaultsIT {
+    /** The archive's sums must be right. Then its nodes give way to a command that does nothing. */
+    private static final String RELEASE = """
+            mkdir foreflow-test; cd foreflow-test; tar xzf '%s' --strip-components=1
+            sha256sum --check --quiet SHA256SUMS; [ $(grep -c 'lib/.*jar' SHA256SUMS) = $(ls lib/*.jar | wc -l) ]
+            ls | grep -Evx 'install|agent|systemd|SHA256SUMS' | xargs rm -r
+            printf '#!/bin/sh\\n' >foreflow; chmod +x foreflow; sed -i '/agent.foreflow-hook/!d' SHA256SUMS
+            cd ..; . "$RIGS/one-host.sh"
+            """;
+
+    @TempDir
+    Path work;
+
+    @ParameterizedTest
+    @CsvSource({"true", "put_in"})
+    void whereverItIsKilledTheWorkerStartsAndASecondRunFinishes(String before) throws Exception {
+        String said = onHost("""
+                state() { find /opt /etc/foreflow /etc/systemd /run -type f | sort | xargs md5sum; }
+                put_in; state >whole
+                n=0; until [ -e finished ]; do
+                  fresh_host; %s
+                  echo $n >steps; ! put_in || touch finished; rm steps
+                  starts SPARK_WORKER_OPTS
+                  put_in; state | diff whole -
+                  n=$((n + 1)); echo "mended $n"
+                done
+                """.formatted(before));
+
+        assertThat(said).contains("mended 15");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "truncate -s 16384 foreflow-test/agent/foreflow-hook.jar|is incomplete or damaged",
+                "touch private-java|the user spark cannot run",
+                "touch dies|foreflow-controller does not stay up"
+            })
+    void itFailsWithTheCauseAndLeavesTheWorkerAlone(String fault, String cause) throws Exception {
+        assertThat(onHost(fault + "; put_in || echo status $?; starts SPARK_WORKER_OPTS"))
+                .contains(cause)
+                .doesNotContain("Started")
+                .endsWith("status 2\nplain\n");
+    }
+
+    @Test
+    void aSecondRunMendsADamagedInstallationAndHooksAServiceThatRunsApart() throws Exception {
+        assertThat(onHost("""
+                        put_in; truncate -s 16384 /opt/foreflow/agent/foreflow-hook.jar; put_in
+                        starts SPARK_WORKER_OPTS; starts SPARK_SHUFFLE_OPTS
+                        """)).endsWith("hooked\nhooked\n");
+    }
+
+    @Test
+    void aUnitKeepsTheOperatorsLinesAndRestartsAfterAnyExit() throws Exception {
+        assertThat(onHost("""
+                        unit=/etc/systemd/system/foreflow-agent.service
+                        put_in
+                        for line in SupplementaryGroups=hdfs Environment=FOREFLOW_JAVA_OPTS=-Xmx2g RestartPreventExitStatus=2; do
+                          sed -i "/^ExecStart=/a $line" $unit
+                        done
+                        put_in; put_in; cat $unit; grep -c StartLimitIntervalSec=0 /etc/systemd/system/*
+                        """))
+                .containsOnlyOnce("\nSupplementaryGroups=hdfs\n")
+                .containsOnlyOnce("\nEnvironment=FOREFLOW_JAVA_OPTS=-Xmx2g\n")
+                .containsOnlyOnce("JAVA_HOME")
+                .contains("agent.service:1", "controller.service:1")
+                .doesNotContain("RestartPrevent");
+    }
+
+    private String onHost(String script) throws Exception {
+        Namespaces namespaces = new Namespaces(work);
+        namespaces.assumeAvailable();
+        Path archive = Path.of("target", System.getProperty("release") + ".tar.gz");
+        int status = namespaces.run(RELEASE.formatted(archive.toAbsolutePath()) + script);
+        String said = Files.readString(work.resolve("rig.log"));
+        assertThat(status).as(said).isZero();
+        return said;
+    }
+}
