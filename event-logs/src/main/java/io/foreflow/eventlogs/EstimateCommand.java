@@ -27,11 +27,13 @@ public final class EstimateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        SparkHistory history = SparkHistory.read(logs, window);
+        SparkHistory history = SparkHistory.read(logs, true);
         List<String> warnings = new ArrayList<>(history.warnings());
         List<Named> all = history.applications().stream()
-                .flatMap(application ->
-                        window.stagesOf(application).stream().map(stage -> new Named(application.name(), stage)))
+                .flatMap(application -> application
+                        .submittedStages()
+                        .filter(window::holds)
+                        .map(stage -> new Named(application.name(), stage)))
                 .toList();
         List<Named> timed = all.stream()
                 .filter(named -> named.seconds(Metric.RUN_MILLIS) > 0)
@@ -39,6 +41,12 @@ public final class EstimateCommand implements Callable<Integer> {
         if (timed.size() < all.size()) {
             warnings.add(
                     all.size() - timed.size() + " stage(s) are left out, since the logs give no time for their tasks.");
+        }
+        long strays = history.applications().stream()
+                .mapToLong(SparkApplication::strayTasks)
+                .sum();
+        if (strays > 0) {
+            warnings.add(strays + " task(s) are left out, since the logs lack their stages.");
         }
         warnings.forEach(warning -> command.commandLine().getErr().println("foreflow: warning: " + warning));
         if (timed.isEmpty()) {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stages and tasks in one application's event log. */
@@ -81,6 +82,11 @@ public final class SparkApplication {
     /** The same for two copies of one log. */
     public String id() {
         return id;
+    }
+
+    /** All that were submitted, whatever became of their tasks. */
+    Stream<Stage> submittedStages() {
+        return stages.values().stream().filter(stage -> stage.submitMillis != 0 || stage.metric(Metric.RUN_MILLIS) > 0);
     }
 
     /** Those that ran a task, in the order of their submission. */

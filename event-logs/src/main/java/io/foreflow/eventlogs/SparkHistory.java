@@ -31,12 +31,17 @@ public record SparkHistory(
         List<String> warnings) {
     /** The source is one log, one rolling log's directory, or a directory or zip archive of either kind. */
     public static SparkHistory read(Path source, Window window) {
+        return read(source, window.isNarrowed());
+    }
+
+    /** With {@code takesParts}, a log that stops short is read as far as it goes. */
+    static SparkHistory read(Path source, boolean takesParts) {
         try {
             if (!Files.isRegularFile(source) || !Codec.isZip(source)) {
-                return readLogs(source, window);
+                return readLogs(source, takesParts);
             }
             try (FileSystem archive = FileSystems.newFileSystem(source)) {
-                return readLogs(archive.getPath("/"), window);
+                return readLogs(archive.getPath("/"), takesParts);
             } catch (BadInputException refusal) {
                 throw new BadInputException(source + ": " + refusal.getMessage(), refusal);
             }
@@ -46,7 +51,7 @@ public record SparkHistory(
         }
     }
 
-    private static SparkHistory readLogs(Path source, Window window) {
+    private static SparkHistory readLogs(Path source, boolean takesParts) {
         List<String> refusals = Collections.synchronizedList(new ArrayList<>());
         List<SparkApplication> readable = LogFiles.at(source).parallelStream()
                 .flatMap(files -> {
@@ -66,7 +71,10 @@ public record SparkHistory(
         refusals.forEach(refusal -> warnings.add(refusal + ". It is left out."));
         List<SparkApplication> leftOut = new ArrayList<>();
         return new SparkHistory(
-                usable(distinct(readable, warnings), window, leftOut, warnings), leftOut, refusals.size(), warnings);
+                usable(distinct(readable, warnings), takesParts, leftOut, warnings),
+                leftOut,
+                refusals.size(),
+                warnings);
     }
 
     /** Of two copies, keeps the more complete. */
@@ -85,8 +93,11 @@ public record SparkHistory(
 
     /** Part of an application is imported only when there is nothing else, or for a window, in which a server may have run. */
     private static List<SparkApplication> usable(
-            Collection<SparkApplication> all, Window window, List<SparkApplication> leftOut, List<String> warnings) {
-        boolean takesParts = window.isNarrowed()
+            Collection<SparkApplication> all,
+            boolean wantsParts,
+            List<SparkApplication> leftOut,
+            List<String> warnings) {
+        boolean takesParts = wantsParts
                 || all.stream().allMatch(application -> application.unfinished().isPresent());
         List<SparkApplication> usable = new ArrayList<>();
         for (SparkApplication application : all) {

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,18 @@ import picocli.CommandLine;
 
 class EstimateTest {
     private static final long GB = 1_000_000_000;
+    private static final String WAITING_TASK = """
+                {"Event":"SparkListenerTaskEnd","Stage ID":%d,"Task End Reason":{"Reason":"%s"},\
+                "Task Info":{"Host":"h","Index":0,"Finish Time":1700000100000},\
+                "Task Metrics":{"Executor Run Time":100000,"Shuffle Write Metrics":{"Shuffle Bytes Written":0},\
+                "Shuffle Read Metrics":{"Fetch Wait Time":60000,"Remote Bytes Read":9000,"Local Bytes Read":0}}}""";
 
     private final List<String> events =
             new ArrayList<>(List.of("{\"Event\":\"SparkListenerApplicationStart\",\"App Name\":\"etl\"}"));
 
     private long localBytes;
+    private long remoteBytes = GB;
+    private long submitMillis = 1_700_000_000_000L;
 
     @ParameterizedTest
     @CsvSource({
@@ -67,11 +75,7 @@ class EstimateTest {
     @Test
     void addsUpTheTasksOfALogThatHasNoTotals(@TempDir Path logs) throws IOException {
         stage("q", 100_000, 0, 100, 0);
-        events.set(2, """
-                {"Event":"SparkListenerTaskEnd","Stage ID":1,"Task End Reason":{"Reason":"Success"},\
-                "Task Info":{"Host":"h","Index":0,"Finish Time":1700000100000},\
-                "Task Metrics":{"Executor Run Time":100000,"Shuffle Write Metrics":{"Shuffle Bytes Written":0},\
-                "Shuffle Read Metrics":{"Fetch Wait Time":60000,"Remote Bytes Read":9000,"Local Bytes Read":0}}}""");
+        events.set(2, WAITING_TASK.formatted(1, "Success"));
 
         assertThat(estimate(logs)).contains("60% went on waiting");
     }
@@ -87,7 +91,43 @@ class EstimateTest {
                 .doesNotContain("No.");
     }
 
-    /** Its tasks take 100 s, and fetch 1 GB. */
+    @Test
+    void countsAStageWhoseOnlyTaskWasKilled(@TempDir Path logs) throws IOException {
+        stage("computes", 100_000, 0, 100, 0);
+        stage("cancelled", 100_000, 0, 100, 0);
+        events.set(4, WAITING_TASK.formatted(3, "TaskKilled"));
+
+        assertThat(estimate(logs)).contains("tasks' 200 s", "30% went on waiting");
+    }
+
+    @Test
+    void countsAStageWithNoShuffleAndNoTaskEvents(@TempDir Path logs) throws IOException {
+        stage("waits", 100_000, 50, 50, 0);
+        remoteBytes = 0;
+        stage("computes", 100_000, 0, 100, GB);
+
+        assertThat(estimate(logs)).contains("tasks' 200 s", "25% went on waiting");
+    }
+
+    @Test
+    void countsNothingThatBeganAfterUntil(@TempDir Path logs) throws IOException {
+        stage("at night", 100_000, 50, 50, 0);
+        submitMillis += Duration.ofDays(1).toMillis();
+        stage("a day later", 100_000, 0, 100, 0);
+
+        assertThat(estimate(logs, "--from=2023-11-14", "--until=2023-11-15")).contains("50% went on waiting");
+    }
+
+    @Test
+    void countsAnApplicationThatDiedBesideOneThatEnded(@TempDir Path logs) throws IOException {
+        stage("q", 100_000, 50, 50, 0);
+        Files.write(logs.resolve("app-2.inprogress"), events);
+        events.add(WAITING_TASK.formatted(9, "Success"));
+
+        assertThat(estimate(logs)).contains("tasks' 200 s", "1 task(s) are left out");
+    }
+
+    /** Its tasks take 100 s. */
     private void stage(String query, long blockBytes, long waitS, long processorS, long inputBytes) throws IOException {
         Map<String, Long> totals = Map.of(
                 "executorRunTime",
@@ -97,9 +137,9 @@ class EstimateTest {
                 "shuffle.read.fetchWaitTime",
                 waitS * 1000,
                 "shuffle.read.remoteBytesRead",
-                GB,
+                remoteBytes,
                 "shuffle.read.remoteBlocksFetched",
-                GB / blockBytes,
+                remoteBytes / blockBytes,
                 "shuffle.read.localBytesRead",
                 localBytes,
                 "input.bytesRead",
@@ -112,7 +152,7 @@ class EstimateTest {
                 "Number of Tasks",
                 4,
                 "Submission Time",
-                1_700_000_000_000L,
+                submitMillis,
                 "RDD Info",
                 List.of(Map.of("RDD ID", 0, "Parent IDs", List.of())),
                 "Accumulables",
