@@ -44,7 +44,7 @@ final class SavingWords {
         if (saved.unmanagedJobs() > 0) {
             gap += " No agent was active for " + saved.unmanagedJobs() + " of the jobs.";
         }
-        if (clock.contradictsEstimates()) {
+        if (time.seconds() >= 1 && clock.contradictsEstimates()) {
             return "Saved: Foreflow cannot tell. It estimates " + span(time.seconds())
                     + " at the disks, but the lengths of the nights do not bear such estimates out." + gap;
         } else if (time.seconds() < 1) {

@@ -146,7 +146,7 @@ class SavingsTest {
         "1030, 0.1, false",
         "1390, 0.1, false",
         "1500, 0.1, true",
-        "900, 0, true",
+        "900, 0, false",
         "1000, 0, false"
     })
     void noRangeIsGivenThatTheClockContradicts(int unmanagedSeconds, double savedEachSecond, boolean contradicts) {
@@ -165,9 +165,8 @@ class SavingsTest {
         JobRun job = start("a");
         work(50, 0);
         AgentReport.Builder report = AgentReport.newBuilder();
-        report.addShufflesBuilder()
-                .setName(job.getId() + "/0")
-                .addAllFetchingAgeMillis(List.of(45_000L, 42_000L, 5000L, 1000L));
+        report.addShufflesBuilder().setName(job.getId() + "/0").addAllFetchingAgeMillis(List.of(5000L, 1000L));
+        report.addInheritedBuilder().setName(job.getId() + "/0").addAllFetchingAgeMillis(List.of(45_000L, 42_000L));
         leader.reported(0, report.build(), nowMillis);
         end(job);
 

@@ -38,6 +38,9 @@ final class Dependencies {
     /** Such a wait must vary this many times less than the job's start, and than its own length. */
     private static final double WAIT_STEADIER = 2;
 
+    /** It is proven only if chance would make it that steady more rarely than this. */
+    private static final double CHANCE_MAX = 0.05;
+
     /** Of the typical lag. */
     private static final double LAG_SPREAD = 3;
     /** From so many nights on, the steadiness of a gap tells a predecessor from a job that merely ends beside it. */
@@ -100,15 +103,15 @@ final class Dependencies {
         // Whatever ends near a job's fixed start does so by chance, unless it does every night.
         int least = job.runs.size() > 1 && isTimed(job, lagSeconds) ? job.runs.size() : 1;
         job.lagMaxSeconds = lagSeconds;
-        if (candidates.stream()
-                .noneMatch(before -> justBefore(before, job, unexplained).size() == job.runs.size())) {
-            linkAcrossWait(job, stated).ifPresent(before -> unexplained.removeAll(before.runs.keySet()));
-        }
+
         while (true) {
             NavigableMap<Integer, List<RecurringJob>> byNights = candidates.stream()
                     .collect(Collectors.groupingBy(
                             before -> justBefore(before, job, unexplained).size(), TreeMap::new, Collectors.toList()));
             if (byNights.isEmpty() || byNights.lastKey() < least) {
+                if (2 * unexplained.size() >= job.runs.size()) {
+                    linkAcrossWait(job, stated);
+                }
                 job.predecessors.addAll(stated);
                 return;
             }
@@ -125,12 +128,13 @@ final class Dependencies {
     }
 
     /** Finds a job whose end its start has followed at a steady distance, which is longer than the scheduler's lag. */
-    private Optional<RecurringJob> linkAcrossWait(RecurringJob job, List<RecurringJob> stated) {
+    private void linkAcrossWait(RecurringJob job, List<RecurringJob> stated) {
         if (isTimed(job, POLL_MAX_SECONDS)) {
-            return Optional.empty();
+            return;
         }
         ToDoubleFunction<RecurringJob> unsteadiness = before -> spread(gapsSeconds(before, job));
-        Optional<RecurringJob> found = candidates(job, WAIT_MAX_SECONDS).stream()
+        Set<RecurringJob> candidates = candidates(job, WAIT_MAX_SECONDS);
+        Optional<RecurringJob> found = candidates.stream()
                 .filter(before -> gapsSeconds(before, job).count() >= Math.max(2, job.runs.size() - 1))
                 .filter(before -> WAIT_STEADIER * unsteadiness.applyAsDouble(before)
                         < Math.min(spread(startsSeconds(job)), longestGapSeconds(before, job)))
@@ -139,12 +143,15 @@ final class Dependencies {
         found.ifPresent(before -> {
             job.predecessors.add(before);
             job.lagMaxSeconds = Math.max(lagSeconds, (1 + 1 / WAIT_STEADIER) * longestGapSeconds(before, job));
-            if (job.runs.size() < STEADY_NIGHTS_MIN && !stated.contains(before)) {
+            long gaps = gapsSeconds(before, job).count();
+            // About the chance that starts which are strewn over their span come as close to one of the candidates.
+            double chance = (double) (candidates.size() * gaps)
+                    * Math.pow(unsteadiness.applyAsDouble(before) / spread(startsSeconds(job)), gaps - 1.0);
+            if ((gaps < STEADY_NIGHTS_MIN || chance > CHANCE_MAX) && !stated.contains(before)) {
                 job.doubts.add(new RecurringJob.Doubt(
                         List.of(before), startsSeconds(job).min()));
             }
         });
-        return found;
     }
 
     /** Times prove a predecessor only if it has no double, and the job has followed it at different times of the night. */

@@ -7,6 +7,7 @@ import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** For how long each job had a fetch open, by the reports that {@code explain} goes by too. Safe from any thread. */
 final class FetchTimes {
@@ -18,7 +19,9 @@ final class FetchTimes {
     private final Object2ObjectLinkedOpenHashMap<String, Spells> byJob = new Object2ObjectLinkedOpenHashMap<>();
 
     synchronized void take(AgentReport report, long nowMillis) {
-        for (ShuffleReport shuffle : report.getShufflesList()) {
+        for (ShuffleReport shuffle : Stream.concat(
+                        report.getInheritedList().stream(), report.getShufflesList().stream())
+                .toList()) {
             String job = Shuffle.listedId(Shuffle.applicationOf(shuffle.getName()));
             Spells spells = Objects.requireNonNullElseGet(byJob.get(job), () -> new Spells(SPELLS_MAX));
             // A service's log tells only when fetches have ended.

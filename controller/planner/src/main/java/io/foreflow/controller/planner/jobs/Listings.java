@@ -131,8 +131,9 @@ final class Listings {
         Map<Map.Entry<String, Long>, JobRun> distinct = new LinkedHashMap<>();
         runs.forEach(run -> distinct.put(Map.entry(run.getId(), run.getStartMillis()), run));
         List<JobRun> unknown = distinct.values().stream()
-                .filter(run ->
-                        log.holds(run) ? log.lacksEndOf(run) || log.lacksMeasuresOf(run) : !isForgotten(run, tonight))
+                .filter(run -> log.holds(run)
+                        ? log.lacksEndOf(run) || log.lacksMeasuresOf(run) || log.lacksMoveOf(run)
+                        : !isForgotten(run, tonight))
                 .toList();
         if (unknown.isEmpty()) {
             return Optional.empty();

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A job's name, cut at its numbers. A mask counts as a number, and so does a date such as 09-Jan-2027.
+ * A job's name, cut at its numbers. A mask counts as a number, and so does the month in a date such as 09-Jan-2027.
  *
  * @param shape the name with a mask for each number
  */
@@ -24,7 +24,7 @@ record NumberedName(String shape, List<String> numbers) {
     static final String MASK = "#";
 
     private static final Pattern NUMBER = Pattern.compile(
-            "(?i)\\d{1,4}[-_ ]?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[-_ ]?\\d{2,4}(?!\\d)|\\d+|" + MASK);
+            "(?i)\\d+|(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?=[-_ ]?\\d)|" + MASK);
 
     static NumberedName of(String name) {
         Matcher numbers = NUMBER.matcher(name);

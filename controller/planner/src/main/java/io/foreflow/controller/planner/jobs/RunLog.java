@@ -120,6 +120,14 @@ public final class RunLog {
         return held != null && !isSettled(held) && held.getEndMillis() != run.getEndMillis();
     }
 
+    /** Whether it holds the run as running in another queue, from which an operator has moved it. */
+    synchronized boolean lacksMoveOf(JobRun run) {
+        return run.getEndMillis() == 0
+                && withSameOutcome(run)
+                        .filter(held -> !held.getQueue().equals(run.getQueue()))
+                        .isPresent();
+    }
+
     /** Whether it holds the run with the same outcome, but without something that was measured of it. */
     synchronized boolean lacksMeasuresOf(JobRun run) {
         return withSameOutcome(run)

@@ -15,10 +15,19 @@ record Stranger(JobRun run, double latestSeconds, double deadlineSeconds) {
 
     /** It may be a long job, or run for as long again. */
     static Stranger of(JobRun run, Tonight tonight, List<JobRule> rules) {
+        boolean isRerun = tonight.routine
+                .find(tonight.routine.names.jobOf(run))
+                .map(job -> tonight.parts.get(job.index))
+                .filter(part -> part.state == Tonight.State.ENDED)
+                .isPresent();
         return new Stranger(
                 run,
                 Math.max(LONG_JOB * tonight.routine.jobSeconds, (tonight.nowMillis - run.getStartMillis()) / 1e3),
                 tonight.deadlineSecondsOfStranger(
-                        run, JobRule.of(run, rules).deadline().flatMap(Deadline::timeOfDay)));
+                        run,
+                        JobRule.of(run, rules)
+                                .deadline()
+                                .flatMap(Deadline::timeOfDay)
+                                .filter(time -> !isRerun)));
     }
 }

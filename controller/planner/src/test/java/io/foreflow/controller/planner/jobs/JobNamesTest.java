@@ -42,7 +42,6 @@ class JobNamesTest {
     @CsvSource({
         "step1_09012027, step2_09012027, step2_10012027",
         "step1_270109, step2_270110, step2_270111",
-        "step1_31-Jan-2027, step2_31-Jan-2027, step2_01-Feb-2027",
         "step1_1042, step2_1043, step2_1045"
     })
     void onlyTheNumberThatTellsJobsApartIsKept(String first, String second, String secondTonight) {
@@ -58,6 +57,18 @@ class JobNamesTest {
         assertThat(runs(second))
                 .as("an earlier release's order drops no more than it did")
                 .noneMatch(run -> JobNames.matchesStored("step2_#", run));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_31-Jan-2027, _01-Feb-2027, _#-#-#", "_Jan 31 2027, _Feb 01 2027, _# # #", "_Jan31, _Feb01, _##"})
+    void aMonthsNameInADateIsMaskedLikeANumber(String yesterday, String today, String masked) {
+        JobNames names = new JobNames(List.of(runs("step1" + yesterday, "step2" + yesterday)));
+
+        assertThat(names.identify(runs("step2" + today)).keySet())
+                .extracting(Object::toString)
+                .containsExactly("step2" + masked);
+        assertThat(runs("step2" + today))
+                .allMatch(run -> JobNames.matchesStored(names.toStored("step2" + masked, List.of()), run));
     }
 
     @Test

@@ -273,6 +273,9 @@ class TimesOfNightTest {
 
         Foresight foresight = foresight(TWO_AM);
 
+        assertThat(foresight.forecast().caveats())
+                .filteredOn(caveat -> caveat.startsWith("Left out"))
+                .hasSize(nights == 1 ? 1 : 0);
         List<String> doubted = isUnproven ? List.of("ledger") : List.of();
         assertThat(foresight.learnt())
                 .extracting(LearntJob::name, LearntJob::after, LearntJob::unproven)
@@ -394,6 +397,56 @@ class TimesOfNightTest {
         deadline("03:30");
 
         assertDue(foresight(TWO_AM.plusMinutes(70)).forecast(), TWO_AM.plusMinutes(90));
+    }
+
+    @Test
+    void aJoinWaitsForBothSidesAndNotForWhatTheyFollow() {
+        for (int back = 1; back <= 5; back++) {
+            ZonedDateTime exported = TWO_AM.minusDays(back).plusMinutes(10L * back);
+            ran("export", TWO_AM.minusDays(back), 10 * back);
+            ran("left", exported, 18 + back % 2 * 2);
+            ran("right", exported, 19);
+            ran("join", exported.plusMinutes(19 + back % 2), 60);
+        }
+
+        assertThat(foresight(TWO_AM).learnt().get(3).after()).containsExactlyInAnyOrder("left", "right");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "4, false"})
+    void aLongWaitIsProvenOnlyIfItIsTooSteadyForChance(int strayMinutes, boolean isProven) {
+        for (int back = 1; back <= 3; back++) {
+            ran("export", TWO_AM.minusDays(back), 10 * back);
+            ran("ledger", TWO_AM.minusDays(back).plusMinutes(10L * back + 15 + (back == 2 ? strayMinutes : 0)), 60);
+        }
+
+        LearntJob ledger = foresight(TWO_AM).learnt().get(1);
+
+        assertThat(ledger.after()).containsExactly("export");
+        assertThat(ledger.unproven().isEmpty()).isEqualTo(isProven);
+    }
+
+    @Test
+    void aRuleAppliesOnceARunningJobIsMovedToItsQueue() {
+        running("ledger", TWO_AM);
+        rules = List.of(SettingsFile.parse("{match: '*', queue: urgent, deadline: '03:00'}", JobRule.class));
+        Foresight foresight = foresight(TWO_AM);
+
+        foresight
+                .newsIn(List.of(log.runs().get(0).toBuilder().setQueue("urgent").build()))
+                .ifPresent(log::apply);
+
+        assertThat(dueSeconds(foresight, "ledger", TWO_AM)).isEqualTo(3600);
+    }
+
+    @Test
+    void aFurtherRunOfAJobThatHasEndedTonightIsNotAtRisk() {
+        nightly("ledger", TWO_AM, 30);
+        ran("ledger", TWO_AM, 30);
+        running("ledger", TWO_AM.plusMinutes(90));
+        deadline("03:00");
+
+        assertThat(foresight(TWO_AM.plusMinutes(95)).forecast().atRisk()).isEmpty();
     }
 
     @Test
