@@ -45,3 +45,16 @@ It refuses other hosts until it has heard a leader, and now hears one whatever i
 
 A node that is cut off, with files from before the shut-out, has exactly the inputs of a sound node of a cluster in which nothing was shut out. No rule can have one refuse and the other obey.
 `JoiningTest` keeps that case as expected to fail.
+
+## Through an upgrade
+
+One run upgraded three real controllers of 0.3.0 in turn, beside agents of both releases, and then took them back. The old release's live token joined at each step, and its voided token and shut-out key never did.
+An old agent heeded a new shut-out, and no loss was reported.
+
+## Three leads
+
+- **A ledger's count that differs from the files near 125,000 blocks** repeats, and is no loss. With 124,000 live, a second job wrote 10,000, of which 1,000 were announced. The count stayed at 1,000 once the first job was deleted, and
+  only 125,000 had ever been acknowledged. Four reducers then added their 36 missing blocks, as [the protocol says](../docs/internals/protocol.md). Nine rounds without such an overlap, three with a leader killed or paused, matched the files exactly.
+- **A paused agent that accepted a frame 2 s after an election** had decided before its pause, and written its history after it. Since 480a0197 the history has the time of the decision, which `ReceiverTest` checks. The run was not repeated.
+- **[A pod that claims another application's id first](bugs/pod-claims-anothers-id.md)** stays open, and nothing was built. On a node, the only thing that a pod cannot choose is its namespace, and nothing there ties an id to one.
+  Naming every application `ID@NAMESPACE` would end it, but job lists, rules and trials would then all have to use that name.

@@ -26,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,9 @@ public final class Enrolment {
 
     private Roster followed;
 
+    /** The hosts of the last topology that the agent was given. */
+    private List<Member> told = List.of();
+
     /** @param racks gives the rack of a name and an address, if the settings have none */
     public Enrolment(
             JoinSettings settings,
@@ -89,6 +93,7 @@ public final class Enrolment {
             files = settings.filesIn(files.directory());
         }
         followed = saved.roster();
+        told = followed.members();
         return followed.topology();
     }
 
@@ -96,7 +101,7 @@ public final class Enrolment {
      * Both listeners are called on threads of their own.
      *
      * @param guide the controller whose lease this host holds, or -1
-     * @param restart is called if this host gets another number or needs to, or if numbers mean other racks than they did
+     * @param restart is called if this host or its rack gets another number, or if it must join under a new name
      */
     public RosterWatch follow(Network network, IntSupplier guide, Consumer<Topology> changed, Runnable restart) {
         Chores.Step step = () -> {
@@ -170,16 +175,25 @@ public final class Enrolment {
 
     private void keepUp(Certificates own, Consumer<Topology> changed, Runnable restart) {
         Roster next = newest.roster();
-        boolean differs = !next.equals(followed);
         boolean isRenumbered =
                 !newest.certificate().isEmpty() && next.objectionTo(own.own()).isPresent();
-        if (isRenumbered || (differs && !keepsRacks(next))) {
+        if (isRenumbered
+                || !next.numberedBy(own.own())
+                        .map(Member::getRack)
+                        .equals(followed.numberedBy(own.own()).map(Member::getRack))) {
             onceSaved = () -> {
-                LOG.warn("Stopping, to be started again: the roster now numbers this host, or the racks, differently");
+                LOG.warn("Stopping, to be started again: the roster now numbers this host, or its rack, differently");
                 restart.run();
             };
-        } else if (differs) {
-            changed.accept(next.topology());
+        } else if (!next.equals(followed)) {
+            // After a loss the roster may be shorter, and live transfers still name the hosts that it lacks.
+            told = Stream.concat(
+                            next.members().stream(),
+                            told.stream().skip(next.members().size()).map(forgotten -> forgotten.toBuilder()
+                                    .setState(Member.State.RETIRED)
+                                    .build()))
+                    .toList();
+            changed.accept(new Roster(next.version(), told, next.charter()).topology());
             followed = next;
         }
     }
@@ -205,14 +219,6 @@ public final class Enrolment {
             saved = copy;
         }
         then.run();
-    }
-
-    /** It may not, once the log has gone back. */
-    private boolean keepsRacks(Roster next) {
-        return next.members().size() >= followed.members().size()
-                && followed.members().stream()
-                        .allMatch(
-                                member -> next.members().get(member.getNumber()).getRack() == member.getRack());
     }
 
     /** A host that was long away may have a certificate which has expired, or whose authority has gone. */

@@ -83,6 +83,14 @@ class CommandsTest {
     }
 
     @Test
+    void allIsRefusedWithNoHostInService() throws IOException {
+        host.write(
+                "topology.yaml", "{uplink: 1Gbit/s, hosts: [{name: a, address: 127.0.0.1, rack: 0, retired: true}]}");
+
+        assertThat(setMode("--all")).isNotZero();
+    }
+
+    @Test
     void soIsOneWithAnotherHostsCertificateWhateverItSays() throws IOException {
         Path certificates = Files.createDirectory(host.directory.resolve("certs"));
         Authority authority = Authority.in(certificates);

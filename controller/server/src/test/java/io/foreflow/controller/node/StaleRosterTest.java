@@ -38,6 +38,26 @@ class StaleRosterTest {
         }
     }
 
+    @Test
+    void aHostThatKeepsItsNumberRunsOnThoughAnotherIsForgottenAndItsNumberGoesToAnotherRack() throws Exception {
+        try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
+            Host first = cluster.join("a");
+            cluster.join("forgotten").vanish();
+            patiently().until(() -> first.topology.hosts().size() == 2);
+            cluster.stopController(0);
+            Files.move(cluster.root.resolve("replica0"), cluster.root.resolve("lost"));
+            cluster.start("");
+
+            patiently()
+                    .failFast(() -> first.restarts.get() > 0)
+                    .until(() -> first.topology.hosts().get(1).retired());
+            cluster.join("c", "token: token.pem, name: c, rack: /other");
+            patiently().failFast(() -> first.restarts.get() > 0).until(() -> first.topology.rackOf(1) == 1);
+
+            assertThat(first.leased().restarts).hasValue(0);
+        }
+    }
+
     /** So it is for a leader that wakes from a pause, and has yet to learn of its successor and of a newer roster. */
     @Test
     void aLeaderThatNoQuorumConfirmsGivesNobodyItsRoster() throws Exception {
