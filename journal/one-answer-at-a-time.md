@@ -1,12 +1,14 @@
 # One answer at a time
 
-**Problem.** Spark answers a request at once, and queues the answer at its socket. Released requests therefore made long queues. Those passed the server's limit on chunks, and a file that was deleted
-while its answer was queued closed the connection.
+**Problem.** Spark answers a request at once, and queues the answer at its socket. Released requests therefore made long queues, which passed the server's limit on chunks.
 
-**Decision.** While an agent asks for holds, the hook gives Spark a connection's next request when the socket has taken the last answer. The client gets no byte later for it.
-Without a limit on chunks, a lapse sends them all on. With one, the pacing lasts as long as the connection, since what was read ahead outlasts the agent.
+**Decision.** If the server has such a limit, the hook gives Spark a connection's next request when the socket has taken the last answer. The client gets no byte later for it.
+That lasts as long as the connection, since what was read ahead outlasts the agent. The limit can still be reached if as many connections have full sockets.
 
-The hook's look for a deleted file is now the step before Spark opens the same path on the same thread, so it waits for no disk that the thread would not have waited for.
+| Tried, and taken out | Why |
+|---|---|
+| Pacing servers with no limit too, so that a file deleted behind a queue closes no connection | Spark then looked indexes up later. A disk that was away for 2 s failed 27 of 40 blocks for good, which plain Spark retried |
+| Making connections wait for each other beyond three quarters of the limit | 100 slow readers stopped another job's fetch, which plain Spark served in 1 s |
 
 | Rejected on paper | Why |
 |---|---|

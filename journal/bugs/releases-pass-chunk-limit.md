@@ -4,6 +4,6 @@
 
 **Cause.** Spark counts the answers that its sockets have yet to take. Its disks keep that count low. The agent read ahead and then released thousands of requests at once, as did a lapse.
 
-**Fix.** [The hook gives Spark one request of a connection at a time](../one-answer-at-a-time.md), and keeps the server's total under the limit.
+**Fix.** [The hook gives Spark one request of a connection at a time](../one-answer-at-a-time.md).
 
-**Tests.** `FetchesIT.requestsThatGoTogetherStayUnderTheServersLimitOnChunks` and `GateTest.aRequestWaitsForOtherConnectionsAnswersButNotUntilItsClientTimesOut`.
+**Tests.** `FetchesIT.requestsThatGoTogetherStayUnderTheServersLimitOnChunks` and `slowReadersNearTheLimitOnChunksDelayNoOtherConnection`.

@@ -162,8 +162,60 @@ class FetchesIT extends OnHost {
     @ParameterizedTest
     @EnumSource
     void aFileThatIsDeletedWhileItsAnswerWaitsForTheSocketFailsNoOtherFetch(Line line) throws Exception {
-        // With a limit, a lease that lapses on a busy machine changes nothing here.
+        host.start(line, Map.of(CHUNKS_MAX, "1000"));
+        deleteBehindALongAnswer();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Spark queues the answer, as without the hook", withExceptions = ExecutionException.class)
+    void thatHoldsWithNoLimitOnChunksToo() throws Exception {
+        host.start(Line.SPARK_4);
+        deleteBehindALongAnswer();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFetchThatWaitedUntilItsIndexWasAwayIsRetriedOnce(Line line) throws Exception {
         Shuffle large = host.start(line, Map.of(CHUNKS_MAX, "1000")).shuffle(0, 1, 1, 40 << 20);
+        Shuffle late = host.shuffle(1, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        Wiretap wire = host.own(new Wiretap(host.port(), 100_000));
+        Reducer reducer = host.reducer(wire.port(), Map.of());
+        large.fetch(reducer, 0);
+        Fetch waiting = late.fetch(reducer, 0);
+        agent.awaitHeard("asked", 2).forEach(asked -> agent.orders().release(asked.number(0), 0));
+        agent.awaitHeard("heldBack", 1);
+        Thread.sleep(200);
+
+        Files.move(late.executor(), home.resolve("away"));
+        wire.resume();
+
+        agent.awaitHeard("disconnected", 1);
+        assertThatThrownBy(waiting::awaitEveryByte).hasCauseInstanceOf(IOException.class);
+        Fetch retry = late.fetch(host.reducer(), 0);
+        long stream = agent.awaitHeard("asked", 3).get(2).number(0);
+        Thread.sleep(200);
+        agent.orders().release(stream, 0);
+        assertThatThrownBy(retry::awaitEveryByte).hasMessageContaining("Failed to open file");
+    }
+
+    @Test
+    void slowReadersNearTheLimitOnChunksDelayNoOtherConnection() throws Exception {
+        Shuffle large = host.start(Line.SPARK_4, Map.of(CHUNKS_MAX, "4")).shuffle(0, 1, 1, 40 << 20);
+        Shuffle small = host.shuffle(1, 200, 1, 1000);
+        MockAgent agent = host.agent(Duration.ofSeconds(4), Duration.ofMillis(1));
+        for (int slow = 0; slow < 3; slow++) {
+            large.fetch(host.reducer(host.own(new Wiretap(host.port(), 100_000)).port(), Map.of()), 0);
+        }
+        agent.awaitHeard("heldBack", 3);
+
+        Fetch fetch = small.fetch(host.reducer(), 0);
+
+        assertThat(fetch.blocks().get(199).get(30, SECONDS)).isEqualTo(small.block(199, 0));
+    }
+
+    private void deleteBehindALongAnswer() throws Exception {
+        Shuffle large = host.shuffle(0, 1, 1, 40 << 20);
         Shuffle doomed = host.shuffle(1, 1, 1, 1000);
         Shuffle kept = host.shuffle(2, 1, 1, 1000);
         MockAgent agent = host.agent();
@@ -172,6 +224,11 @@ class FetchesIT extends OnHost {
         List<Fetch> fetches = List.of(large.fetch(reducer, 0), doomed.fetch(reducer, 0), kept.fetch(reducer, 0));
         agent.awaitHeard("asked", 3).forEach(asked -> agent.orders().release(asked.number(0), 0));
         agent.awaitHeard("heldBack", 1);
+        // Orders are obeyed in turn, so by the second of these the releases have been.
+        for (int marks = 1; marks <= 2; marks++) {
+            agent.orders().mark(agent.heard("connected").get(0).number(0), 0);
+            agent.awaitHeard("marked", marks);
+        }
 
         Files.delete(doomed.file(0, "data"));
         wire.resume();

@@ -32,9 +32,6 @@ public final class Gate {
     final long number;
     final Mark mark;
 
-    @Nullable
-    Outlet outlet;
-
     private final Book book;
     private final Connection connection;
     private final Consumer<Object> onward;
@@ -84,7 +81,7 @@ public final class Gate {
     public void opened(long key, int chunks, byte[] call) {
         isOutOfTime = false;
         if (!over && chunks > 0 && !streams.containsKey(key) && spend(Stream.heapBytes(call))) {
-            Stream stream = new Stream(this, book.nextNumber(), key, chunks, call);
+            Stream stream = new Stream(this, book.nextNumber(), key, chunks, call, book.clockNanos.getAsLong());
             streams.put(key, stream);
             book.opened(stream);
         }
@@ -182,7 +179,7 @@ public final class Gate {
 
     /** If so, the connection is not idle, whatever the server's timer says. */
     public boolean isHolding() {
-        return !holds.isEmpty() || (outlet != null && outlet.lacksRoom());
+        return !holds.isEmpty();
     }
 
     /**
@@ -222,17 +219,6 @@ public final class Gate {
             book.complain(framework, "a connection met " + cause + " at " + firstFrame(cause));
         } catch (Throwable e) {
             // The requests have gone, which is what matters. The server would close the socket on an exception.
-        }
-    }
-
-    boolean isSignOfLifeDue() {
-        return book.clockNanos.getAsLong() - livelyNanos >= heldUnder.quietNanos;
-    }
-
-    void watchOutlet() {
-        book.noteHolding();
-        if (outlet != null && outlet.lacksRoom()) {
-            wakeIn(Backlog.LOOK_NANOS);
         }
     }
 
@@ -288,9 +274,6 @@ public final class Gate {
                 endLongWaits();
                 watchBacklog();
             }
-            if (outlet != null) {
-                outlet.tryAgain();
-            }
         } catch (Throwable e) {
             standAside(e, null);
         }
@@ -335,7 +318,7 @@ public final class Gate {
         nowNanos = book.clockNanos.getAsLong();
         if (!backlog.isEmpty()) {
             livelyNanos = nowNanos;
-        } else if (!holds.isEmpty() && isSignOfLifeDue()) {
+        } else if (!holds.isEmpty() && nowNanos - livelyNanos >= heldUnder.quietNanos) {
             livelyNanos = nowNanos;
             signOfLife.run();
         }
@@ -399,9 +382,8 @@ public final class Gate {
 
     private void finish() {
         over = true;
-        if (alarm != null && !isHolding()) {
+        if (alarm != null) {
             alarm.cancel(false);
-            alarm = null;
         }
         new ArrayList<>(streams.values()).forEach(this::end);
         refund(spentBytes);
@@ -437,6 +419,11 @@ public final class Gate {
         /** Whether its request may have waited here, so that its file has had longer to disappear. */
         public boolean wasHeld() {
             return chunk <= stream.lastHeld;
+        }
+
+        /** When its stream was opened. A client asks for all of a stream at once. */
+        public long askedNanos() {
+            return stream.openedNanos;
         }
 
         /** It never throws. */

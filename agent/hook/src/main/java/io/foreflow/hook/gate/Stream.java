@@ -13,6 +13,7 @@ final class Stream {
 
     final int chunks;
     final byte[] call;
+    final long openedNanos;
 
     // Written on the connection's thread under a lock, so that a replay agrees with the events after it.
     int asked;
@@ -29,7 +30,8 @@ final class Stream {
     volatile int released = -1;
     final AtomicBoolean awaitsLook = new AtomicBoolean();
 
-    Stream(Gate gate, long number, long key, int chunks, byte[] call) {
+    Stream(Gate gate, long number, long key, int chunks, byte[] call, long openedNanos) {
+        this.openedNanos = openedNanos;
         this.gate = gate;
         this.number = number;
         this.key = key;

@@ -18,7 +18,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -221,33 +220,6 @@ class GateTest {
         new Book(BUDGET_BYTES, () -> 0, line -> writer.complete(Thread.currentThread())).complain("spark", "made up");
 
         assertThat(writer.join()).isNotSameAs(Thread.currentThread());
-    }
-
-    @Test
-    void aRequestWaitsForOtherConnectionsAnswersButNotUntilItsClientTimesOut() {
-        AtomicLong unsent = new AtomicLong(7);
-        List<Object> served = new ArrayList<>();
-        Outlet outlet = new Outlet(rig.gate, unsent, 8, served::add);
-        rig.gate.opened(1, 1, new byte[0]);
-        rig.ask(1, 0, false);
-        rig.release(rig.streams.get(0), 0);
-        outlet.add("first");
-        outlet.add("second");
-        rig.passMillis(1000, true);
-        assertThat(served).isEmpty();
-
-        unsent.addAndGet(-2);
-        rig.passMillis(20, true);
-        assertThat(served).containsExactly("first");
-
-        unsent.addAndGet(2);
-        outlet.sent();
-        rig.passMillis(2900, true);
-        assertThat(served).hasSize(1);
-        rig.passMillis(120, true);
-        assertThat(served).hasSize(2);
-        outlet.closed();
-        assertThat(unsent).hasValue(7);
     }
 
     /** After a pause of the whole server, its own threads may wake before the one that keeps the lease. */

@@ -13,13 +13,8 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.spark.network.buffer.FileSegmentManagedBuffer;
 import org.apache.spark.network.buffer.NioManagedBuffer;
 import org.apache.spark.network.protocol.AbstractResponseMessage;
 import org.apache.spark.network.protocol.ChunkFetchFailure;
@@ -42,11 +37,14 @@ final class SparkHandler extends ChannelDuplexHandler {
     private final Progress progress;
     private final Gate gate;
     private final Outlet outlet;
+    private final MissingFiles missing;
 
     /** Spark answers a call before its handler returns, so nothing is kept of a client that it refuses. */
     private @Nullable RpcRequest call;
 
-    SparkHandler(Book book, ChunkNames names, Channel channel, Progress progress, AtomicLong unsent, long unsentMax) {
+    SparkHandler(
+            Book book, ChunkNames names, Channel channel, Progress progress, MissingFiles missing, boolean hasLimit) {
+        this.missing = missing;
         this.names = names;
         this.progress = progress;
         gate = new Gate(
@@ -55,7 +53,7 @@ final class SparkHandler extends ChannelDuplexHandler {
                 new NettyConnection(channel),
                 this::send,
                 () -> channel.writeAndFlush(signOfLife()));
-        outlet = new Outlet(gate, unsent, unsentMax, request -> pass(channel, request));
+        outlet = new Outlet(hasLimit, request -> pass(channel, request));
     }
 
     @Override
@@ -64,7 +62,7 @@ final class SparkHandler extends ChannelDuplexHandler {
     }
 
     private void send(Object request) {
-        outlet.add(request);
+        outlet.add(request, true);
     }
 
     private void pass(Channel channel, Object request) {
@@ -89,7 +87,7 @@ final class SparkHandler extends ChannelDuplexHandler {
             gate.standAside(e, message);
         }
         if (message instanceof ChunkFetchRequest || message instanceof StreamRequest) {
-            send(message);
+            outlet.add(message, gate.isAskedToHold());
         } else {
             context.fireChannelRead(message);
         }
@@ -136,10 +134,15 @@ final class SparkHandler extends ChannelDuplexHandler {
             noteAcceptance(message);
             StreamChunkId name = chunkOf(message);
             answer = name == null ? null : gate.answering(names.stream(name), names.chunk(name));
+            boolean isScheduled = answer != null && (answer.wasHeld() || outlet.isPaced() || gate.isAskedToHold());
             if (answer != null && message instanceof AbstractResponseMessage) {
                 AbstractResponseMessage success = (AbstractResponseMessage) message;
-                reply = answer.wasHeld() || gate.isAskedToHold() ? unlessDeleted(success) : success;
+                reply = isScheduled ? MissingFiles.unlessDeleted(success) : success;
                 bytes = reply == success ? success.body().size() : Events.FAILED;
+            } else if (answer != null
+                    && isScheduled
+                    && missing.deservesRetry(wordsOf(message), answer.askedNanos(), System.nanoTime())) {
+                context.close();
             }
         } catch (Throwable e) {
             // The requests that this lets go are answered at once, and must not overtake the answer in hand.
@@ -175,28 +178,10 @@ final class SparkHandler extends ChannelDuplexHandler {
         return null;
     }
 
-    /**
-     * Spark opens a file only after it has sent the answer's header, and can then report a missing one only by closing the
-     * connection, which other jobs' tasks share. So the one request is refused here, in Spark's own words. The {@link
-     * Outlet} sees to it that this thread's next step is to open the same path, so the look adds no wait for a disk.
-     */
-    private static Object unlessDeleted(AbstractResponseMessage success) {
-        if (success.body() instanceof FileSegmentManagedBuffer) {
-            File file = ((FileSegmentManagedBuffer) success.body()).getFile();
-            if (!file.exists() && isDeleted(file.toPath())) {
-                return success.createFailureResponse("java.io.FileNotFoundException: " + file);
-            }
-        }
-        return success;
-    }
-
-    /**
-     * A client tries again after a closed connection, and never after a refusal. So a file counts as deleted only if its own
-     * directory says so, which that of a disk that is away, failing or shut to the server cannot.
-     */
-    private static boolean isDeleted(Path file) {
-        Path directory = file.resolveSibling(".");
-        return Files.isDirectory(directory) && Files.notExists(file) && Files.isDirectory(directory);
+    private static String wordsOf(Object refusal) {
+        return refusal instanceof StreamFailure
+                ? ((StreamFailure) refusal).error
+                : ((ChunkFetchFailure) refusal).errorString;
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.foreflow.hook.spark.linked;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.netty.linked.Progress;
 import io.netty.channel.Channel;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.spark.network.TransportContext;
 import org.apache.spark.network.util.TransportConf;
@@ -14,7 +13,7 @@ public final class SparkInstaller implements BiConsumer<Object, Object> {
 
     private final Book book;
     private final ChunkNames names;
-    private final AtomicLong unsent = new AtomicLong();
+    private final MissingFiles missing = new MissingFiles();
 
     public SparkInstaller(Book book) throws ReflectiveOperationException {
         this.book = book;
@@ -36,7 +35,12 @@ public final class SparkInstaller implements BiConsumer<Object, Object> {
                             "handler",
                             NAME,
                             new SparkHandler(
-                                    book, names, channel, progress, unsent, settings.maxChunksBeingTransferred()));
+                                    book,
+                                    names,
+                                    channel,
+                                    progress,
+                                    missing,
+                                    settings.maxChunksBeingTransferred() < Long.MAX_VALUE));
         }
     }
 }
