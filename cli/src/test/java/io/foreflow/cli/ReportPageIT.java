@@ -35,7 +35,7 @@ class ReportPageIT {
                         "Gain over stock",
                         "The last job was " + NAME,
                         "It had to wait for first",
-                        "Restoring what had lost capacity and was full for long: rack0/spine1 up.",
+                        "Restoring what had lost capacity and was full for long: rack0/spine1 outbound.",
                         "rack0/spine1 keeps 25% of its rate",
                         "The uplinks of rack0",
                         "15 of 900 jobs",
@@ -48,6 +48,20 @@ class ReportPageIT {
         browser.type("input", "");
         browser.find("th button").click();
         assertThat(browser.text()).containsPattern("(?s)small-8\\s.*small-9\\s.*small-10\\s");
+    }
+
+    @Test
+    void theTableOfJobsFitsADeskAndStaysWhereItWasScrolled() throws IOException {
+        assertThat(simulate("""
+                cluster: {racks: 2, hosts_per_rack: 2}
+                jobs: [{name: nightly-report, maps: 16, reducers: 8, shuffle: 2GB}]
+                """, "stock,local,foreflow")).isZero();
+        String table = "const t = document.querySelector('th button').closest('.scroll');";
+
+        assertThat(browser.run(table + "return t.scrollWidth - t.clientWidth")).isEqualTo("0");
+        browser.run(
+                table + "document.body.style.width = '390px'; t.scrollLeft = 200; t.querySelector('button').click()");
+        assertThat(browser.run(table + "return t.scrollLeft")).isEqualTo("200");
     }
 
     @Test

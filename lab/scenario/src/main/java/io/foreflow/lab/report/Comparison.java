@@ -87,7 +87,7 @@ public final class Comparison {
                     + run.delivery().bytesExpected() + " bytes");
         }
         run.violations().forEach(violation -> remarks.add("BROKEN PROMISE: " + violation));
-        if (!run.emulationValid()) {
+        if (run.wasSlowed()) {
             remarks.add("this machine, not the model, set the pace, so the times are not comparable");
         }
         return remarks;

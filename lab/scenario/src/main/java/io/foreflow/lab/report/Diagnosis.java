@@ -25,9 +25,10 @@ final class Diagnosis {
     /** A run this near its bound could gain little from any better schedule. */
     private static final double NEAR_BOUND = 1.2;
 
-    /** A link or disk that was full for this much of the night is worth naming. */
-    private static final double LONG_SHARE = 0.2;
+    /** The page draws a part as weakened below the same share of its rate. */
+    private static final double WEAK_SHARE = 0.95;
 
+    private static final int CAUSES_MAX = 4;
     private static final int LISTED_MAX = 6;
 
     /** About one run. */
@@ -35,24 +36,24 @@ final class Diagnosis {
 
     private final Scenario scenario;
     private final List<Job> jobs;
-    private final List<Bound.Floor> floors;
+    private final Optional<Bound> bound;
 
     /** The bound holds only for runs that have one, which follow the scenario's model of its jobs. */
     Diagnosis(Scenario scenario, boolean bounded) {
         this.scenario = scenario;
         this.jobs = Workload.of(scenario).jobs();
-        this.floors = bounded ? Bound.of(scenario).floors() : List.of();
+        this.bound = bounded ? Optional.of(Bound.of(scenario)) : Optional.empty();
     }
 
     List<Bound.Floor> floors() {
-        return floors;
+        return bound.map(Bound::floors).orElse(List.of());
     }
 
     List<String> events() {
         return scenario.events().stream().map(Diagnosis::describe).toList();
     }
 
-    Findings of(RunReport run, List<HeatRow> links, List<HeatRow> disks) {
+    Findings of(RunReport run, List<Strain> strains) {
         if (!run.succeeded()) {
             return new Findings(List.of("This run failed, so its times are no measure of the night."), List.of());
         }
@@ -61,36 +62,50 @@ final class Diagnosis {
         run.jobs().stream()
                 .max(Comparator.comparingDouble(JobSpan::endS))
                 .ifPresent(last -> causes.add(describeLast(last, run)));
-        causes.addAll(describeBusiest("link", links));
-        causes.addAll(describeBusiest("disk or group of disks", disks));
-        List<String> weakAndFull = Stream.concat(links.stream(), disks.stream())
-                .filter(row -> row.capacityWhenFull() < 1 && row.fullShare() >= LONG_SHARE)
-                .map(HeatRow::name)
+        Bottlenecks bottlenecks = new Bottlenecks(strains);
+        List<String> held = describe(bottlenecks);
+        causes.addAll(held.isEmpty() ? describeBusiest(strains).stream().toList() : held);
+        List<String> down = List.copyOf(bottlenecks.outages().keySet());
+        if (!down.isEmpty()) {
+            remedies.add("Restoring what was down for long: " + some(down, ", ") + ".");
+        }
+        List<String> weakAndFull = bottlenecks.longFull().stream()
+                .filter(Diagnosis::wasWeak)
+                .map(strain -> strain.name)
                 .toList();
         if (!weakAndFull.isEmpty()) {
             remedies.add("Restoring what had lost capacity and was full for long: " + some(weakAndFull, ", ") + ".");
         }
-        if (!floors.isEmpty()) {
-            addBoundRemedies(run.makespanS(), remedies);
-        }
+        bound.ifPresent(known -> {
+            double earliestS = Math.max(known.seconds(), bottlenecks.earliestEndS());
+            if (!run.wasSlowed() && run.makespanS() > NEAR_BOUND * earliestS) {
+                remedies.add("A better schedule, by at most " + seconds(run.makespanS() - earliestS)
+                        + ". That leaves out seeks and waits for task slots, so not all of it can be had.");
+            }
+            remedies.add("To end before " + seconds(known.seconds()) + " takes " + changeFor(known) + ".");
+        });
         return new Findings(causes, remedies);
     }
 
-    private void addBoundRemedies(double makespanS, List<String> remedies) {
-        Bound.Floor highest = floors.get(0);
-        if (makespanS > NEAR_BOUND * highest.seconds()) {
-            remedies.add("A better schedule, by at most " + seconds(makespanS - highest.seconds())
-                    + ". The bound leaves out seeks, waits for task slots and events, so not all of that can be had.");
+    /** A chain's time includes its jobs' transfers, so it is the bound even where one link makes up nearly all of it. */
+    private static String changeFor(Bound bound) {
+        Bound.Floor highest = bound.floors().get(0);
+        double share = bound.busiestOfChain().seconds() / highest.seconds();
+        if (highest.kind() == Bound.Kind.CHAIN && share >= Bottlenecks.LONG_SHARE) {
+            return changeFor(bound.busiestOfChain())
+                    + (1 - share >= Bottlenecks.LONG_SHARE ? "; or " + changeFor(highest) : "");
         }
-        String change =
-                switch (highest.kind()) {
-                    case DISK -> "a faster disk at " + highest.where() + ", or striping that host's disks";
-                    case HOST_DISKS -> "more or faster disks in " + highest.where();
-                    case HOST_LINK -> "a faster link for " + highest.where() + ", or less skew";
-                    case RACK_LINKS -> "faster uplinks for " + highest.where();
-                    case CHAIN -> "shorter or earlier jobs along " + highest.where();
-                };
-        remedies.add("To end before " + seconds(highest.seconds()) + " takes " + change + ".");
+        return changeFor(highest);
+    }
+
+    private static String changeFor(Bound.Floor floor) {
+        return switch (floor.kind()) {
+            case DISK -> "a faster disk at " + floor.where() + ", or striping that host's disks";
+            case HOST_DISKS -> "more or faster disks in " + floor.where();
+            case HOST_LINK -> "a faster link for " + floor.where() + ", or less skew";
+            case RACK_LINKS -> "faster uplinks for " + floor.where();
+            case CHAIN -> "shorter or earlier jobs along " + floor.where();
+        };
     }
 
     /** Follows the predecessor that ended last, for as long as that is what the job was waiting for. */
@@ -115,24 +130,44 @@ final class Diagnosis {
                         : " It had to wait for " + some(List.copyOf(earlier), ", which followed ") + ".");
     }
 
-    private static List<String> describeBusiest(String kind, List<HeatRow> rows) {
-        List<String> full = rows.stream()
-                .filter(row -> row.fullShare() >= LONG_SHARE)
-                .sorted(Comparator.comparingDouble(row -> -row.fullShare()))
-                .limit(3)
-                .map(row -> row.name() + " was full for " + percent(row.fullShare()) + " of the night"
-                        + (row.capacityWhenFull() < 1
-                                ? ", with " + percent(row.capacityWhenFull()) + " of its rate left."
-                                : "."))
+    /** What lasted longest comes first. */
+    private static List<String> describe(Bottlenecks bottlenecks) {
+        List<String> all = Stream.concat(
+                        bottlenecks.outages().entrySet().stream()
+                                .map(outage -> Map.entry(
+                                        outage.getKey() + " was down for " + percent(outage.getValue())
+                                                + " of the night.",
+                                        outage.getValue())),
+                        bottlenecks.longFull().stream()
+                                .map(strain -> Map.entry(describeFull(strain), strain.fullShare)))
+                .sorted(Comparator.comparingDouble(cause -> -cause.getValue()))
+                .map(Map.Entry::getKey)
                 .toList();
-        return !full.isEmpty()
-                ? full
-                : rows.stream()
-                        .max(Comparator.comparingDouble(HeatRow::meanUse))
-                        .map(row -> "The busiest " + kind + ", " + row.name() + ", averaged " + percent(row.meanUse())
-                                + " of its rate.")
-                        .stream()
-                        .toList();
+        List<String> causes = new ArrayList<>(all.subList(0, Math.min(all.size(), CAUSES_MAX)));
+        if (all.size() > CAUSES_MAX) {
+            causes.add("Others that were full or down for at least " + percent(Bottlenecks.LONG_SHARE) + " of it: "
+                    + (all.size() - CAUSES_MAX) + ".");
+        }
+        return causes;
+    }
+
+    private static String describeFull(Strain strain) {
+        return (strain.part.kind() == Part.Kind.DISK
+                        ? "The disk " + strain.name + " was busy"
+                        : "The link " + strain.name + " was full")
+                + " for " + percent(strain.fullShare) + " of the night"
+                + (wasWeak(strain) ? ", with " + percent(strain.capacityWhenFull()) + " of its rate left." : ".");
+    }
+
+    private static boolean wasWeak(Strain strain) {
+        return strain.capacityWhenFull() < WEAK_SHARE;
+    }
+
+    private static Optional<String> describeBusiest(List<Strain> strains) {
+        return strains.stream()
+                .max(Comparator.comparingDouble(strain -> strain.meanUse))
+                .map(strain -> "No link or disk was full for long. The busiest, " + strain.name + ", averaged "
+                        + percent(strain.meanUse) + " of its rate.");
     }
 
     private static String describe(Event event) {

@@ -5,7 +5,6 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.Json;
 import io.foreflow.common.status.Page;
 import io.foreflow.lab.scenario.Scenario;
-import io.foreflow.lab.scenario.Target;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -25,20 +24,22 @@ public final class ReportFiles {
     /** What the page shows of a run beyond its figures. */
     private record Details(
             boolean succeeded,
+            boolean slowed,
             double stepS,
             List<HeatRow> links,
+            List<HeatRow> hostLinks,
             List<HeatRow> disks,
             Diagnosis.@Nullable Findings findings) {
         static Details of(RunReport run, Optional<Scenario> scenario, Optional<Diagnosis> diagnosis) {
-            double stepS = run.loads().stepS();
-            List<HeatRow> links = HeatRow.of(run.loads().links(), Target.Kind.LINK, stepS, scenario);
-            List<HeatRow> disks = HeatRow.of(run.loads().disks(), Target.Kind.DISK, stepS, scenario);
+            List<Strain> strains = Strain.of(run.loads(), scenario);
             return new Details(
                     run.succeeded(),
-                    stepS,
-                    links,
-                    disks,
-                    diagnosis.map(it -> it.of(run, links, disks)).orElse(null));
+                    run.wasSlowed(),
+                    run.loads().stepS(),
+                    HeatRow.of(strains, Part.Kind.UPLINK),
+                    HeatRow.of(strains, Part.Kind.HOST_LINK),
+                    HeatRow.of(strains, Part.Kind.DISK),
+                    diagnosis.map(it -> it.of(run, strains)).orElse(null));
         }
     }
 
@@ -102,6 +103,7 @@ public final class ReportFiles {
         }
         Map<String, Object> page = new LinkedHashMap<>(json);
         page.put("title", title);
+        page.put("rows_max", HeatRow.ROWS_MAX);
         Optional<Diagnosis> diagnosis =
                 scenario.map(night -> new Diagnosis(night, typical.get(0).boundS() != null));
         page.put("floors", diagnosis.map(Diagnosis::floors).orElse(List.of()));

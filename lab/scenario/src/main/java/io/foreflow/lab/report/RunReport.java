@@ -21,6 +21,8 @@ public record RunReport(
         boolean emulationValid,
         Map<String, Number> counts,
         Loads loads) {
+    /** If switches wait for a core for more of the time, fetches' round trips grow enough to slow the night. */
+    public static final double CORE_WAIT_NOTABLE = 0.25;
 
     /** From when the job might start until its end, in seconds from time 0. */
     public record JobSpan(String name, double startS, double endS, boolean failed) {}
@@ -44,13 +46,23 @@ public record RunReport(
         public static final Placement NONE = new Placement(0, 0, null, 0, 0, 0);
     }
 
-    /** Use over time, for the heat maps. Keep to a few hundred rows and steps. */
-    public record Loads(double stepS, List<Load> links, List<Load> disks) {
-        public static final Loads NONE = new Loads(1, List.of(), List.of());
+    /** The use of every link and disk over time. Keep to a few hundred steps. */
+    public record Loads(double stepS, List<Load> parts) {
+        public static final Loads NONE = new Loads(1, List.of());
     }
 
-    /** One link or disk, or a group of them: the share of its nominal rate that it delivered in each step. */
-    public record Load(String name, float[] shares) {}
+    /**
+     * Both arrays are by step.
+     *
+     * @param shares of its nominal rate, which it delivered to the jobs
+     * @param busyShares of the time. For a disk that includes seeks, and a link's are its {@code shares}.
+     */
+    public record Load(Part part, float[] shares, float[] busyShares) {}
+
+    /** Whether the machine, and not the model, set the pace. */
+    public boolean wasSlowed() {
+        return !emulationValid || counts.getOrDefault("core_wait_share", 0).doubleValue() > CORE_WAIT_NOTABLE;
+    }
 
     public double makespanS() {
         return jobs.stream().mapToDouble(JobSpan::endS).max().orElse(0);

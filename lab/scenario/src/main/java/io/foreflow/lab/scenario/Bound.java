@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -15,8 +16,9 @@ import java.util.stream.IntStream;
  * Times before which no schedule can end the night. All leave out seeks and events.
  *
  * @param floors the longest of each kind, longest first
+ * @param busiestOfChain the disk or link that the longest chain's own jobs need for longest
  */
-public record Bound(List<Floor> floors) {
+public record Bound(List<Floor> floors, Floor busiestOfChain) {
     /** The time that one resource needs for its bytes at its best rate, or that one chain of jobs needs. */
     public record Floor(Kind kind, String where, double seconds) {}
 
@@ -39,9 +41,7 @@ public record Bound(List<Floor> floors) {
         for (int index : new JobGraph(scenario.jobs()).order()) {
             Job job = workload.jobs().get(index);
             JobLoad load = new JobLoad(scenario.cluster(), job);
-            for (Int2DoubleMap.Entry use : load.secondsByResource().int2DoubleEntrySet()) {
-                nightSeconds.addTo(use.getIntKey(), use.getDoubleValue());
-            }
+            add(load, nightSeconds);
             double startSeconds = (double) job.submitNanos() / 1e9;
             awaited[index] = -1;
             for (int predecessor : job.after()) {
@@ -57,9 +57,11 @@ public record Bound(List<Floor> floors) {
             longest.merge(floor.kind, floor, (first, other) -> other.seconds > first.seconds ? other : first);
         }
         List<Floor> floors = new ArrayList<>(longest.values());
-        floors.add(longestChain(workload.jobs(), endSeconds, awaited));
+        Deque<Job> chain = longestChain(workload.jobs(), endSeconds, awaited);
+        floors.add(new Floor(
+                Kind.CHAIN, describe(chain), endSeconds[chain.getLast().index()]));
         floors.sort(Comparator.comparingDouble(floor -> -floor.seconds));
-        return new Bound(floors);
+        return new Bound(floors, busiestOf(chain, scenario.cluster()));
     }
 
     public double seconds() {
@@ -83,19 +85,35 @@ public record Bound(List<Floor> floors) {
                 .orElse(0);
     }
 
-    private static Floor longestChain(List<Job> jobs, double[] endSeconds, int[] awaited) {
+    private static Deque<Job> longestChain(List<Job> jobs, double[] endSeconds, int[] awaited) {
         int last = IntStream.range(0, jobs.size())
                 .boxed()
                 .max(Comparator.comparingDouble(index -> endSeconds[index]))
                 .orElseThrow();
-        Deque<String> names = new ArrayDeque<>();
+        Deque<Job> chain = new ArrayDeque<>();
         for (int index = last; index >= 0; index = awaited[index]) {
-            names.addFirst(jobs.get(index).name());
+            chain.addFirst(jobs.get(index));
         }
-        String where = names.size() > 6
-                ? names.getFirst() + " → " + (names.size() - 2) + " more → " + names.getLast()
-                : String.join(" → ", names);
-        return new Floor(Kind.CHAIN, where, endSeconds[last]);
+        return chain;
+    }
+
+    private static String describe(Deque<Job> chain) {
+        return chain.size() > 6
+                ? chain.getFirst().name() + " → " + (chain.size() - 2) + " more → "
+                        + chain.getLast().name()
+                : String.join(" → ", chain.stream().map(Job::name).toList());
+    }
+
+    private static Floor busiestOf(Deque<Job> chain, Cluster cluster) {
+        Int2DoubleOpenHashMap seconds = new Int2DoubleOpenHashMap();
+        chain.forEach(job -> add(new JobLoad(cluster, job), seconds));
+        return Collections.max(JobLoad.describe(cluster, seconds), Comparator.comparingDouble(Floor::seconds));
+    }
+
+    private static void add(JobLoad load, Int2DoubleOpenHashMap seconds) {
+        for (Int2DoubleMap.Entry use : load.secondsByResource().int2DoubleEntrySet()) {
+            seconds.addTo(use.getIntKey(), use.getDoubleValue());
+        }
     }
 
     /** Nothing moves until enough maps have ended, and some reducer computes after the last byte. */

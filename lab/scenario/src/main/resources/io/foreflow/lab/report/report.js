@@ -33,7 +33,7 @@ const FIGURES = {
   moves: 'Path changes of running fetches',
   read_ahead_bytes: 'Bytes read ahead',
   read_ahead_unused_bytes: 'Bytes read ahead and never used',
-  emulation_valid: 'The model, not the machine, set the pace',
+  emulation_valid: 'Busy links and disks kept to their modelled rate',
   emulation_delivered_share: 'Modelled rate that busy links and disks delivered',
   core_wait_share: 'Time that switches waited for a core',
 };
@@ -71,7 +71,7 @@ function problems(run) {
       .filter(([, jobs]) => jobs.length).map(([what, jobs]) => `${some(jobs)} ${what}`),
     ...run.violations,
     ...run.bytes_verified === run.bytes_expected ? [] : [`reducers got ${bytes(run.bytes_verified)} of ${bytes(run.bytes_expected)}`],
-    ...run.emulation_valid ? [] : ['the machine, not the model, set the pace'],
+    ...run.slowed ? ['the machine, not the model, set the pace'] : [],
   ].map(problem => el('p', 'bad', `${run.policy}: ${problem}.`));
 }
 
@@ -112,7 +112,7 @@ function jobTable(runs, spanS) {
   let order = { column: columns.at(-3), sign: -1 };
   let limit = JOB_ROWS;
   const search = searchBox('Find a job', draw);
-  const body = el('div');
+  const body = el('div', 'timelines');
   const button = (text, change) => Object.assign(el('button', '', text), { onclick: () => { change(); draw(); } });
   const heading = column => !column.title ? '' : button(column.title + (column !== order.column ? '' : order.sign > 0 ? ' ▲' : ' ▼'),
     () => order = { column, sign: column === order.column ? -order.sign : column === columns[0] ? 1 : -1 });
@@ -125,10 +125,12 @@ function jobTable(runs, spanS) {
     const { column: { value }, sign } = order;
     const found = rows.filter(row => row.text.toLowerCase().includes(search.value.trim().toLowerCase())).sort((a, b) =>
       sign * (typeof value(a) === 'string' ? value(a).localeCompare(value(b), 'en', { numeric: true }) : value(a) - value(b)));
+    const scrolledPx = body.querySelector('.scroll')?.scrollLeft ?? 0;
     body.replaceChildren(
       note(`${count(Math.min(limit, found.length))} of ${count(rows.length)} jobs.`),
       table(columns.map(heading), found.slice(0, limit).map(row => [name(row.text), ...row.spans.flatMap(cells)])),
       found.length > limit ? button('Show all', () => limit = Infinity) : '');
+    body.querySelector('.scroll').scrollLeft = scrolledPx;
   }
 
   draw();
@@ -154,7 +156,8 @@ function heatMap(rows, stepS, spanS) {
   };
   // Whole pixels, so that no row is left out.
   const rowPx = Math.max(2, Math.min(14, Math.floor(600 / rows.length)));
-  return chart(rows.map(row => row.name), rowPx, canvas, '0 s', seconds(spanS));
+  return el('div', '', note(rows.length < DATA.rows_max ? '' : `The ${rows.length} that were busy or down for longest.`),
+    chart(rows.map(row => row.name), rowPx, canvas, '0 s', seconds(spanS)));
 }
 
 const heatMaps = (title, about, runs, kind, spanS) => section(title, `${about} Point at a cell or touch it for its figures.`,
@@ -189,7 +192,8 @@ function comparison({ runs: plain, details, job_times: jobTimes, all_runs: allRu
     diagnosis(runs, DATA),
     ...jobTimes ? [repeatedJobs(runs, jobTimes, allRuns.length / runs.length)] : [],
     jobTable(runs, spanS),
-    heatMaps('How busy were the links?', 'Each is shaded by its use of the capacity that it had.', runs, 'links', spanS),
+    heatMaps('How busy were the uplinks?', 'Each is shaded by its use of the capacity that it had. Inbound is towards the rack.', runs, 'links', spanS),
+    heatMaps('How busy were the hosts’ links?', 'Inbound is towards the host.', runs, 'host_links', spanS),
     heatMaps('How busy were the disks?', 'Each is shaded by the bytes that it delivered, so one that spent its time seeking is pale.', runs, 'disks', spanS),
     ...runs.filter(run => run.predicted_share > 0).map(leadTimes),
     figures(plain),

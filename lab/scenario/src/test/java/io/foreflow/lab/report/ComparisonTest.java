@@ -94,6 +94,14 @@ class ComparisonTest {
     }
 
     @Test
+    void aRunWhoseSwitchesWaitedForCoresSaysSoOnThePageToo() throws IOException {
+        publish(run("local", List.of(new JobSpan("a", 0, 4, false)), 100, Map.of("core_wait_share", 0.4)));
+
+        assertThat(printed.toString(UTF_8)).contains("this machine, not the model, set the pace");
+        assertThat(directory.resolve("report.html")).content(UTF_8).contains("\"slowed\":true");
+    }
+
+    @Test
     void aMissingByteFailsTheRun() {
         assertThat(publish(run("local", "a", 12, 99))).isOne();
         assertThat(printed.toString(UTF_8)).contains("local: FAILED: verified 99 of 100 bytes");
@@ -158,6 +166,10 @@ class ComparisonTest {
     }
 
     private static RunReport run(String policy, List<JobSpan> jobs, long bytesVerified) {
+        return run(policy, jobs, bytesVerified, Map.of());
+    }
+
+    private static RunReport run(String policy, List<JobSpan> jobs, long bytesVerified, Map<String, Number> counts) {
         return new RunReport(
                 policy,
                 10.0,
@@ -167,7 +179,7 @@ class ComparisonTest {
                 Placement.NONE,
                 List.of(),
                 true,
-                Map.of(),
+                counts,
                 Loads.NONE);
     }
 }

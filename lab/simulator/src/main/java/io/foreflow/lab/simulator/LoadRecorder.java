@@ -1,5 +1,6 @@
 package io.foreflow.lab.simulator;
 
+import io.foreflow.lab.report.Part;
 import io.foreflow.lab.report.RunReport.Load;
 import io.foreflow.lab.report.RunReport.Loads;
 import io.foreflow.lab.scenario.Cluster;
@@ -7,112 +8,95 @@ import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
 import io.foreflow.lab.simulator.flow.Link;
 import io.foreflow.lab.simulator.flow.SimulatedDisk;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleSupplier;
-import java.util.stream.IntStream;
 
-/** Samples links and disks for the report's heat maps. The step doubles whenever the night outgrows the samples. */
+/** Samples every link and disk for the report. The step doubles whenever the night outgrows the samples. */
 final class LoadRecorder {
     private static final int STEPS_MAX = 240;
-    private static final int ROWS_MAX = 256;
 
     private final Clock clock;
-    private final FlowNetwork network;
-    private final Cluster cluster;
-    private final List<Row> links = new ArrayList<>();
-    private final List<Row> disks = new ArrayList<>();
+    private final List<Series> series = new ArrayList<>();
+    private final List<Row> rows = new ArrayList<>();
     private long stepNanos = 250_000_000;
     private int steps;
 
-    /** {@code busySeconds} is the bytes so far over the nominal rate. */
-    private record Row(String name, DoubleSupplier busySeconds, DoubleArrayList samples) {
-        Row(String name, DoubleSupplier busySeconds) {
-            this(name, busySeconds, DoubleArrayList.of(0));
+    private record Row(Part part, Series delivered, Series busy) {}
+
+    /** By how much of each step a count of seconds grew. */
+    private final class Series {
+        private final DoubleSupplier seconds;
+        private final float[] shares = new float[STEPS_MAX];
+        private double sampledSeconds;
+
+        Series(DoubleSupplier seconds) {
+            this.seconds = seconds;
+        }
+
+        void sample() {
+            double before = sampledSeconds;
+            sampledSeconds = seconds.getAsDouble();
+            shares[steps] = (float) ((sampledSeconds - before) * 1e9 / (double) stepNanos);
         }
 
         void halve() {
-            for (int i = 0; 2 * i < samples.size(); i++) {
-                samples.set(i, samples.getDouble(2 * i));
+            for (int i = 0; i < STEPS_MAX / 2; i++) {
+                shares[i] = (shares[2 * i] + shares[2 * i + 1]) / 2;
             }
-            samples.size((samples.size() + 1) / 2);
         }
 
-        Load load(double stepSeconds) {
-            float[] shares = new float[samples.size() - 1];
-            for (int i = 0; i < shares.length; i++) {
-                shares[i] = (float) ((samples.getDouble(i + 1) - samples.getDouble(i)) / stepSeconds);
-            }
-            return new Load(name, shares);
+        float[] shares() {
+            return Arrays.copyOf(shares, steps);
         }
     }
 
     LoadRecorder(Clock clock, FlowNetwork network) {
         this.clock = clock;
-        this.network = network;
-        this.cluster = network.cluster();
+        Cluster cluster = network.cluster();
         for (int rack = 0; rack < cluster.racks(); rack++) {
-            addLinks(rack);
-            addDisks(rack);
+            for (int spine = 0; spine < cluster.spines(); spine++) {
+                add(Part.uplink(rack, spine, false), network.uplink(rack, spine));
+                add(Part.uplink(rack, spine, true), network.downlink(rack, spine));
+            }
+        }
+        double diskRate = (double) cluster.disk().rate().bytesPerSecond();
+        for (int host = 0; host < cluster.hosts(); host++) {
+            add(Part.hostLink(host, false), network.nicOut(host));
+            add(Part.hostLink(host, true), network.nicIn(host));
+            for (int number = 0; number < cluster.disksPerHost(); number++) {
+                SimulatedDisk disk = network.disk(host, number);
+                rows.add(new Row(
+                        Part.disk(host, number), follow(() -> disk.bytesRead() / diskRate), follow(disk::busySeconds)));
+            }
         }
         clock.after(stepNanos, this::sample);
     }
 
     Loads loads() {
-        double stepSeconds = (double) stepNanos / 1e9;
         return new Loads(
-                stepSeconds,
-                links.stream().map(row -> row.load(stepSeconds)).toList(),
-                disks.stream().map(row -> row.load(stepSeconds)).toList());
+                (double) stepNanos / 1e9,
+                rows.stream()
+                        .map(row -> new Load(row.part, row.delivered.shares(), row.busy.shares()))
+                        .toList());
     }
 
-    private void addLinks(int rack) {
-        boolean each = 2 * cluster.racks() * cluster.spines() <= ROWS_MAX;
-        int width = each ? 1 : cluster.spines();
-        for (int first = 0; first < cluster.spines(); first += width) {
-            String name = "rack" + rack + (each ? "/spine" + first : "");
-            List<Integer> spines = IntStream.range(first, first + width).boxed().toList();
-            addLinkRow(
-                    name + " up",
-                    spines.stream().map(spine -> network.uplink(rack, spine)).toList());
-            addLinkRow(
-                    name + " down",
-                    spines.stream().map(spine -> network.downlink(rack, spine)).toList());
-        }
+    private void add(Part part, Link link) {
+        Series carried = follow(() -> link.flowBytesCarried() / link.nominalBytesPerSecond());
+        rows.add(new Row(part, carried, carried));
     }
 
-    private void addLinkRow(String name, List<Link> group) {
-        double rate = group.size() * (double) cluster.uplink().bytesPerSecond();
-        links.add(new Row(
-                name, () -> group.stream().mapToDouble(Link::bytesCarried).sum() / rate));
-    }
-
-    /** A row for each disk, each host or each rack: the finest that fits. */
-    private void addDisks(int rack) {
-        int perHost = cluster.disksPerHost();
-        int perRack = cluster.hostsPerRack() * perHost;
-        int width = cluster.racks() * perRack <= ROWS_MAX ? 1 : cluster.hosts() <= ROWS_MAX ? perHost : perRack;
-        for (int first = 0; first < perRack; first += width) {
-            String name = "rack" + rack
-                    + (width < perRack ? "/host" + first / perHost : "")
-                    + (width < perHost ? "/disk" + first % perHost : "");
-            List<SimulatedDisk> group = IntStream.range(first, first + width)
-                    .mapToObj(disk -> network.disk(cluster.host(rack, disk / perHost), disk % perHost))
-                    .toList();
-            double rate = width * (double) cluster.disk().rate().bytesPerSecond();
-            disks.add(new Row(
-                    name,
-                    () -> group.stream().mapToDouble(SimulatedDisk::bytesRead).sum() / rate));
-        }
+    private Series follow(DoubleSupplier seconds) {
+        Series added = new Series(seconds);
+        series.add(added);
+        return added;
     }
 
     private void sample() {
-        List<Row> rows = new ArrayList<>(links);
-        rows.addAll(disks);
-        rows.forEach(row -> row.samples().add(row.busySeconds().getAsDouble()));
+        series.forEach(Series::sample);
         if (++steps == STEPS_MAX) {
-            rows.forEach(Row::halve);
+            series.forEach(Series::halve);
             steps /= 2;
             stepNanos *= 2;
         }

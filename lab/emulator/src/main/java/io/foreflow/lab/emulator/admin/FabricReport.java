@@ -3,17 +3,19 @@ package io.foreflow.lab.emulator.admin;
 import io.foreflow.lab.emulator.admin.Reading.Kind;
 import io.foreflow.lab.emulator.admin.Reading.Tally;
 import io.foreflow.lab.emulator.admin.Reading.Usage;
+import io.foreflow.lab.report.Part;
 import io.foreflow.lab.report.RunReport.Load;
 import io.foreflow.lab.report.RunReport.Loads;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * What the switches and disks did during a run.
@@ -27,9 +29,8 @@ public record FabricReport(Tally tally, Map<Kind, Double> deliveredShares, Loads
     /** Backlog so brief says nothing about who set the pace: one late wake-up would decide it. */
     private static final double BACKLOG_MIN_SECONDS = 2;
 
-    /** Puts disk10 after disk9. */
-    private static final Comparator<String> BY_NUMBERS =
-            Comparator.comparing(name -> name.replaceAll("\\d+", "00000$0").replaceAll("0*(\\d{6})", "$1"));
+    /** As {@link Conditions} names disks and directions: {@code host3/disk0}, {@code leaf0>spine1} or {@code agent3>leaf1}. */
+    private static final Pattern NAME = Pattern.compile("([a-z]+)(\\d+)[/>][a-z]+(\\d+)");
 
     /** The worst of {@link #deliveredShares}. */
     public double deliveredShare() {
@@ -59,29 +60,35 @@ public record FabricReport(Tally tally, Map<Kind, Double> deliveredShares, Loads
         long lengthMillis = Math.max(1, Duration.between(start, end).toMillis());
         long stepMillis = 1000 * (1 + lengthMillis / 1000 / STEPS_MAX);
         int steps = (int) ((lengthMillis + stepMillis - 1) / stepMillis);
-        return new FabricReport(
-                tally,
-                shares,
-                new Loads(
-                        stepMillis / 1e3,
-                        loads(readings, Kind.UPLINK, start, stepMillis, steps),
-                        loads(readings, Kind.DISK, start, stepMillis, steps)));
+        return new FabricReport(tally, shares, new Loads(stepMillis / 1e3, loads(readings, start, stepMillis, steps)));
     }
 
-    private static List<Load> loads(List<Reading> readings, Kind kind, Instant start, long stepMillis, int steps) {
-        Map<String, float[]> rows = new HashMap<>();
+    private static List<Load> loads(List<Reading> readings, Instant start, long stepMillis, int steps) {
+        Map<String, Load> rows = new TreeMap<>();
         for (Reading reading : readings) {
             int step = (int) Math.min(steps - 1, (reading.atMillis() - start.toEpochMilli()) / stepMillis);
             for (Usage usage : reading.usages()) {
-                if (usage.kind() == kind) {
-                    float[] row = rows.computeIfAbsent(usage.name(), name -> new float[steps]);
-                    row[step] += (float) (usage.loadSeconds() * 1e3 / stepMillis);
-                }
+                Load row = rows.computeIfAbsent(
+                        usage.name(), name -> new Load(partOf(usage), new float[steps], new float[steps]));
+                double busySeconds = usage.kind() == Kind.DISK
+                        ? usage.backloggedSeconds() - usage.lostSeconds()
+                        : usage.loadSeconds();
+                row.shares()[step] += (float) (usage.loadSeconds() * 1e3 / stepMillis);
+                row.busyShares()[step] += (float) (busySeconds * 1e3 / stepMillis);
             }
         }
-        return rows.entrySet().stream()
-                .sorted(Map.Entry.comparingByKey(BY_NUMBERS))
-                .map(row -> new Load(row.getKey(), row.getValue()))
-                .toList();
+        return List.copyOf(rows.values());
+    }
+
+    private static Part partOf(Usage usage) {
+        MatchResult name = NAME.matcher(usage.name()).results().findFirst().orElseThrow();
+        int from = Integer.parseInt(name.group(2));
+        int to = Integer.parseInt(name.group(3));
+        boolean fromLeaf = name.group(1).equals("leaf");
+        return switch (usage.kind()) {
+            case UPLINK -> fromLeaf ? Part.uplink(from, to, false) : Part.uplink(to, from, true);
+            case NIC -> Part.hostLink(fromLeaf ? to : from, fromLeaf);
+            case DISK -> Part.disk(from, to);
+        };
     }
 }

@@ -7,6 +7,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.lab.emulator.admin.Reading.Kind;
 import io.foreflow.lab.emulator.admin.Reading.Tally;
 import io.foreflow.lab.emulator.admin.Reading.Usage;
+import io.foreflow.lab.report.Part;
 import io.foreflow.lab.report.RunReport.Load;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,9 +31,29 @@ class FabricAdminTest {
 
         FabricReport report = admin.report(Instant.EPOCH, END);
         assertThat(report.tally().readAheadUnusedBytes()).isEqualTo(35);
-        assertThat(report.loads().disks()).extracting(Load::name).containsExactly("host0/disk9", "host0/disk10");
-        assertThat(report.loads().disks().get(1).shares()).hasSize(10).startsWith(0.5f, 0);
+        assertThat(report.loads().parts()).extracting(Load::part).containsExactly(Part.disk(0, 10), Part.disk(0, 9));
+        assertThat(report.loads().parts().get(0).shares()).hasSize(10).startsWith(0.5f, 0);
         assertThat(report.emulationValid()).isTrue();
+    }
+
+    @Test
+    void knowsEachLinkAsTheScenarioDoes() {
+        List<Usage> usages = List.of(
+                new Usage(Kind.NIC, "agent3>leaf1", 1, 1, 0),
+                new Usage(Kind.NIC, "leaf1>agent3", 1, 1, 0),
+                new Usage(Kind.UPLINK, "leaf1>spine2", 1, 1, 0),
+                new Usage(Kind.UPLINK, "spine2>leaf1", 1, 1, 0));
+        List<Reading> readings = List.of(new Reading("leaf1", 500, usages, Tally.ZERO));
+
+        assertThat(FabricReport.of(Tally.ZERO, readings, Instant.EPOCH, END, reading -> false)
+                        .loads()
+                        .parts())
+                .extracting(Load::part)
+                .containsExactly(
+                        Part.hostLink(3, false),
+                        Part.hostLink(3, true),
+                        Part.uplink(1, 2, false),
+                        Part.uplink(1, 2, true));
     }
 
     @Test

@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * report. Wait for the {@link #cluster} to be ready, {@link #begin}, run the jobs, then {@link #finish}.
  */
 public final class Trial implements AutoCloseable {
-    /** Past this, fetches' round trips grow enough to slow the night. */
-    private static final double CORE_WAIT_NOTABLE = 0.25;
-
     private static final String LOGS = "logs";
     private static final String HISTORY = "history";
 
@@ -124,7 +121,7 @@ public final class Trial implements AutoCloseable {
         requireSound();
         Objects.requireNonNull(events).close();
         double coreWait = switchesWait.share();
-        if (coreWait > CORE_WAIT_NOTABLE) {
+        if (coreWait > RunReport.CORE_WAIT_NOTABLE) {
             progress.say("the switches waited for a core " + Math.round(100 * coreWait)
                     + "% of the time, so this machine slowed the run; free some cores, or use fewer hosts");
         }

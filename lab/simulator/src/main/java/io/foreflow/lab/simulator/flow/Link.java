@@ -88,7 +88,15 @@ public final class Link {
 
     /** Background traffic included. */
     public double bytesCarried() {
-        double bytes = backgroundBytes + background * secondsSinceAccount();
+        return withFlowBytes(backgroundBytes + background * secondsSinceAccount());
+    }
+
+    public double flowBytesCarried() {
+        return withFlowBytes(0);
+    }
+
+    private double withFlowBytes(double otherBytes) {
+        double bytes = otherBytes;
         for (ZoneShare lane : lanes) {
             bytes += lane.bytesCarried();
         }

@@ -30,6 +30,7 @@ public final class SimulatedDisk extends FlowList {
     private double slack;
     private long advancedNanos;
     private double bytesRead;
+    private double busySeconds;
     private long seeks;
 
     SimulatedDisk(Clock clock, WaterLine waterLine, DiskModel model) {
@@ -64,6 +65,12 @@ public final class SimulatedDisk extends FlowList {
     public double bytesRead() {
         advance();
         return bytesRead;
+    }
+
+    /** Reading or seeking. */
+    public double busySeconds() {
+        advance();
+        return busySeconds;
     }
 
     public long seeks() {
@@ -136,9 +143,11 @@ public final class SimulatedDisk extends FlowList {
         if (seconds == 0 || capacity == 0) {
             return;
         }
+        double grantedBytes = 0;
         for (int i = 0; i < size; i++) {
             Flow flow = items[i];
             double bytes = flow.diskRate * seconds;
+            grantedBytes += bytes;
             if (flow.seekSeconds > 0) {
                 double owed = flow.seekSeconds - bytes / capacity;
                 flow.seekSeconds = owed > DONE_SECONDS ? owed : 0;
@@ -148,6 +157,7 @@ public final class SimulatedDisk extends FlowList {
                 bytesRead += bytes;
             }
         }
+        busySeconds += grantedBytes / capacity;
     }
 
     private void finishWhatIsDue() {
