@@ -32,6 +32,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [One order for a disk](one-order.md) | Queue tables, shuffles and spills together, and keep the head of every output | 158 s to 132 on capped disks. A shallow queue lost |
 | [Where the night goes](where-the-night-goes.md) | Leave the disk's order as it is | Disks and cores each have about 100 s of work, and no variant gained beyond the noise |
 | [The last limit](last-limit.md) | End every hold at 100 s, though a disk may then collapse | Longer holds were faster, but broke a promise |
+| [Room for other reads](room-for-other-reads.md) | Pause after each second of runs, while others use the disk well | Real Spark read its cached partitions in 3.0 s, against 20 s. A night takes 145.6 s either way |
 
 ## Order and paths
 
@@ -48,6 +49,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The order of applications](order-of-applications.md) | Rank shuffles, and not yet applications | Found that no order tried gains over 2% on the warehouse night |
 | [Delaying applications](delays-of-applications.md) | Do not make whole applications give way | 11% in the simulator was nothing, or a loss, at full size |
 | [Steering real TCP](steering-real-tcp.md) | Choose the spine with a DSCP mark | A real Spark stage over weak uplinks: from 48.5 s to 26.6 s in the prototype |
+| [Neutral marks](neutral-marks.md) | Use DSCP values that leave Linux's priority alone | No stall in 9 runs on a real kernel, against 4 of 7 for the old value with its priority set back |
 
 ## Seeing fetches coming
 
@@ -88,6 +90,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Back within two seconds](back-within-two-seconds.md) | Keep the next agent loaded where memory is plentiful | A killed agent with TLS is back in 0.2 s instead of 2.5 s |
 | [Hadoop's proxy](hadoop-proxy.md) | Let nothing fail through the proxy that succeeds without it | A dead NodeManager no longer fails the job |
 | [Short queries](tpch.md) | Rotate policies, and time fetch wait instead of queries | Found a failed fetch, and traced most of the loss to newly started agents |
+| [The hook touches no block](hook-touches-no-block.md) | Let the agent learn what is cached by reading | A hung disk no longer stops a DataNode |
+| [One answer at a time](one-answer-at-a-time.md) | Pace each connection by itself, and only if the server limits chunks | Released requests stay under that limit |
 
 ## The controller
 
@@ -123,6 +127,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Secured YARN](secured-yarn.md) | Use SPNEGO from a keytab, and put tags in a job's name | Forecasts under Kerberos |
 | [Long-lived jobs](long-lived-jobs.md) | Leave servers and streams out of the night | A forecast that was 92 hours late is on time |
 | [What times cannot tell](what-times-cannot-tell.md) | Take a start that keeps to the clock for the clock's | Fewer false predecessors; some remain |
+| [Trust without clocks](trust-without-clocks.md) | Number the voidings, and have hosts keep a signed list of shut-outs | Shut-outs outlast a lost log |
+| [The forecast's range](forecast-range.md) | Allow for varying starts, retries, and late and new jobs | It holds 92% of made-up nights' ends, against 69% |
 
 ## The lab, and checking the promises
 
@@ -157,3 +163,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Testing side by side](parallel-ci.md) | Package once, and run a Maven for each module | CI: from 34 minutes to 6 |
 | [Closing the round](closing-the-round.md) | Time two new nights against both fixed commits, and run the failing inputs again | The first took 51.0 s at 763686c, 38.5 s at 32c34be and 38.6 s at 709e8d60. The second took 74.7 s, 42.6 s, and 37.3 to 42.9 s at f919ef27. The old commits' clients share no connections. Found a command that gave up on a busy leader |
 | [Earlier figures](earlier-figures/README.md) | | The manual's measurements up to commit 32c34be |
+| [The closing check](closing-check.md) | Check the promises once more before 0.3.0 | A record of its runs and limits |
+| [Twins](twins.md) | Play the same faults on real servers with and without the hook | Found that a failed read-ahead slowed later reads |
+| [The scheduler's loosened tests](loosened-scheduler-tests.md) | Try their earlier limits again | One of five is restored |
+| [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | 31 finds, with the leads and what was not reached |

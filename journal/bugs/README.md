@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug that was known at commit 9b87c53a or found afterwards: who found it, how it showed, its cause, the fix, the cost and the test.
-The [README](../../docs/known-issues.md) lists those that are still open, and [one entry](../cost-of-the-fixes.md) has what the fixes cost together.
+[Known issues](../../docs/known-issues.md) lists those that are still open, and [one entry](../cost-of-the-fixes.md) has what the fixes cost together.
 Those of the proxy, its supervisor and its drains [ended with that code](../deleting-the-proxy.md).
 
 ## Replication
@@ -467,3 +467,126 @@ Those of the proxy, its supervisor and its drains [ended with that code](../dele
 - [Jobs were stored as failed after YARN's clock went back](yarn-clock-steps-back-fails-jobs.md)
 - [The lab waited for, and killed the children of, whoever had a dead child's id](lab-mistakes-a-reused-process-id.md)
 - [A replica that never learnt its cluster's name blocked elections](replica-without-a-name.md)
+
+## After 0.3.0
+
+These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.0.md).
+
+### The hook and tables
+
+- [A disk that was away refused requests that had waited](disk-away-refuses-waiting-requests.md)
+- [Holds could pass limits of Hadoop's servers and clients](holds-pass-servers-and-clients-limits.md)
+- [The hook copied blocks, wrote its log and turned read-ahead off on a server's time](hook-does-more-than-delay.md)
+- [One hung disk froze a whole DataNode](hung-disk-freezes-datanode.md)
+- [A lapse left a client only part of its timeout](lapse-spends-clients-timeout.md)
+- [A disk that was away for 2 s aborted a job](passing-error-taken-for-deletion.md)
+- [Refused knocks flooded a server's standard error](refused-knocks-flood-the-log.md)
+- [Releases passed Spark's limit on chunks](releases-pass-chunk-limit.md)
+- [A scan waited for another disk's writes](scan-waits-for-another-disks-writes.md)
+- [Slow readers stopped other jobs under a limit on chunks](slow-readers-throttle-all-under-chunk-limit.md)
+- [A nearly cached block was held for 25 s](table-read-held-again-and-again.md)
+- [A worker with no shuffle service counted as a hooked server](worker-without-service-counts-as-hooked.md)
+
+### The disk scheduler
+
+- [One job's bad files stopped reading ahead for the whole disk](bad-files-stop-disks-read-ahead.md)
+- [A bad sector was read again and again](bad-sector-read-again-and-again.md)
+- [Reads that the agent does not schedule starved behind its runs](cached-blocks-starve-behind-read-ahead.md)
+- [A cached shuffle was dropped before its second read](cached-shuffle-dropped-before-second-read.md)
+- [Requests waited for the agent's own bookkeeping](coalesced-reads-wait-for-the-loop.md)
+- [A failed read-ahead slowed later reads](failed-read-ahead-slows-later-reads.md)
+- [A priority did nothing for small blocks](job-rules-ignored-for-small-blocks.md)
+- [Fetches waited while the agent opened indexes](loads-wait-behind-indexes.md)
+- [Ordinary jobs took the disk from one with a priority](many-jobs-beat-priority-and-tenant.md)
+- [A push-based shuffle was read twice](pushed-shuffle-read-twice.md)
+- [Slow readers kept fast ones from an idle disk](slow-readers-idle-a-learnt-gate.md)
+- [Wide shuffles filled the agent's heap](wide-shuffles-fill-agents-heap.md)
+
+### Finding and following fetches
+
+- [A clock that was set back stopped announcements](clock-set-back-stops-announcing.md)
+- [A server's death stalled the agent's loop](closed-hook-stalls-loop.md)
+- [A crowded directory hid executors](crowded-directory-hides-executors.md)
+- [A task whose fetch failed seemed to run for ever](failed-fetch-never-ends-task.md)
+- [`/health` missed a hook directory that could not be written](health-misses-unwritable-door.md)
+- [A late disk made the service a guest](late-disk-makes-service-a-guest.md)
+- [Another user's litter shut the hooks' door](litter-shuts-the-hooks-door.md)
+- [One job's logs filled the agent's heap](log-lines-kill-agent.md)
+- [With no jar, a restarted agent forgot departed executors](no-jar-forgets-departed-executors.md)
+- [A remounted disk stayed unmanaged](remounted-disk-stays-unmanaged.md)
+- [One empty partition left a Tez output unmanaged](tez-empty-partition-unmanaged.md)
+- [A trial left other applications' requests held](trial-leaves-holds.md)
+- [Fetches stayed unmanaged while all reports were clean](unmanaged-fetches-go-unreported.md)
+- [Unmanaged fetches waited for the agent's search](unmanaged-fetches-wait-for-search.md)
+- [One client's unused streams stopped another application's help](unused-streams-stop-others-help.md)
+
+### Steering
+
+- [A busy thread kept a dead path's mark](busy-thread-keeps-dead-mark.md)
+- [With classes, a lone job got 3% of a busy link](classes-leave-lone-job-three-percent.md)
+- [A path's mark starved fetches, or everything else on the host](path-mark-fails-fetches.md)
+
+### Controllers and relays
+
+- [A cloned machine spoke as its original, and cancelled its transfers](clone-takes-originals-place.md)
+- [A restore that forgot one host restarted every other agent](restore-restarts-every-agent.md)
+- [A restored leader called its ledger complete without a host that it had forgotten](roll-call-misses-forgotten-host.md)
+
+### Joining and access
+
+- [Ten seconds of a wrong clock locked nodes out for 39 days](clock-jump-locks-nodes-out.md)
+- [A full disk at a host's first start kept it out for good](first-start-on-full-disk-is-final.md)
+- [A host with a full disk heeded no shut-out](full-state-ignores-shut-outs.md)
+- [A host that had returned to its rack could not be named](host-back-in-rack-is-unreachable.md)
+- [Letting a name in revived its leaked key](let-in-revives-leaked-key.md)
+- [A token that was made after a voiding was void](new-token-is-void.md)
+- [A pod could speak for another application](pod-claims-anothers-id.md)
+- [A failing rack script got a live host retired](rack-script-retires-live-host.md)
+- [A host that was shut out joined again under its long name](shut-out-host-rejoins-by-long-name.md)
+- [A host that was shut out stayed its rack's relay](shut-out-host-stays-relay.md)
+- [After an outage, a host heard of a shut-out 23 s late](shut-out-late-after-outage.md)
+- [Tokens failed during a change of authority](tokens-fail-in-authority-change.md)
+- [The host beside a trial's one controller joined as 127.0.1.1](trial-host-joins-as-loopback.md)
+- [A voided token still admitted a host](voided-token-still-joins.md)
+
+### Forecasts and reports
+
+- [`night` doubted a saving of nil](cached-night-saving-not-nil.md)
+- [A gap that was steady by chance was shown as a proven dependency](chance-gap-is-proven-dependency.md)
+- [A host that had left made observed nights count as managed](dead-host-makes-night-managed.md)
+- [`estimate` left out stages in silence, and gave the opposite verdict](estimate-drops-failed-stage.md)
+- [`estimate` counted days of work after `--until`](estimate-ignores-until.md)
+- [`explain` said that cached blocks had been read ahead](explain-claims-unread-read-ahead.md)
+- [`explain` and `night` counted a job's computing as fetching](explain-counts-gap-as-fetching.md)
+- [`explain` did not say that an agent had been away for a few seconds](explain-hides-short-restart.md)
+- [`explain` did not find a MapReduce job by the id that YARN lists](explain-misses-application-id.md)
+- [The forecast waited for a shuffle that a job did not have tonight](forecast-awaits-missing-shuffle.md)
+- [The forecast took a running job's time off twice](forecast-counts-compute-twice.md)
+- [The forecast dropped a failed or late last job in silence](forecast-drops-late-last-job.md)
+- [A new job was never at risk, even after its deadline](forecast-ignores-new-jobs-deadline.md)
+- [The forecast took a start that varies for a fixed one](forecast-ignores-varying-start.md)
+- [A join was taken to wait for the job before its two sides](join-loses-its-predecessors.md)
+- [A job that YARN had failed or killed could count as finished](killed-yarn-job-counts-as-finished.md)
+- [A job that was moved to another queue kept its old rule](moved-job-keeps-old-queue.md)
+- [`night` lost the fetching that an earlier agent had measured](night-drops-fetching-before-upgrade.md)
+- [Jobs with a step's number and a counter in their names were never learnt](numbered-steps-never-learnt.md)
+- [The lab's report blamed the wrong link or disk](pages-name-wrong-causes.md)
+- [A further run of a job that had met its deadline was at risk](rerun-after-deadline-is-at-risk.md)
+- [`night` gave a range of time saved that its own nights contradicted](saving-contradicts-the-clock.md)
+- [A step's number before a month's name was taken for a day](step-before-month-never-learnt.md)
+
+### Installing and operating
+
+- [Fifteen seconds of a read-only disk ended a controller for good](disk-outage-ends-controller-for-good.md)
+- [`doctor` gave a joined host with an expired certificate two wrong fixes](doctor-misleads-expired-host.md)
+- [A second `install` deleted the agent's right to read tables](install-again-drops-rights.md)
+- [`install` took a cut copy, and Spark's worker no longer started](install-keeps-cut-copy.md)
+- [A shuffle service that ran apart lost its hook at its next start](install-misses-separate-service.md)
+- [`install` of three controllers over a trial left no leader, in silence](install-over-trial-passes.md)
+- [`install` said that it had started nodes that could not reach Java](install-passes-roots-java.md)
+- [A controller that started before its address ended for good](late-address-ends-controller.md)
+- [A saved history swelled the controller, and saving a large one could end it](restore-swells-controller.md)
+- [A restore did nothing until the controller was restarted](restore-waits-for-a-restart.md)
+- [A restore lost the time saved of runs that the master still listed](saved-runs-lose-what-was-measured.md)
+- [`status --all` passed a cluster whose agents were all dead](status-passes-dead-cluster.md)
+- [systemd's watchdog would kill an agent that waited to join](watchdog-kills-waiting-agent.md)

@@ -1,0 +1,89 @@
+# Testing after 0.3.0
+
+Three models tested release 0.3.0 (commit f8a86fc8) as separate real processes: one the core, one the connectors, and one the operator's tools. A find had to repeat, and to pass with its trigger left out.
+They made 22 finds, and none gave a job a wrong byte or answer. Most causes come from reading. The machine was overloaded, so counts are firmer than times.
+
+Other models then tested the first fixes, at commit 22f61117. They made nine more finds, of which the fixes had caused eight. [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
+
+| Find | Entry |
+|---|---|
+| For a replicated block, the hook copied 190 MB onto an executor's heap. No lost executor was proven | [The hook did more than delay](bugs/hook-does-more-than-delay.md) |
+| After `mode active --application`, another application's requests stayed held for 18 to 22 s | [A trial left holds](bugs/trial-leaves-holds.md) |
+| A hooked worker with no service switched `service_log` off, so the agent heard of none of 50 MB | [It counted as a server](bugs/worker-without-service-counts-as-hooked.md) |
+| With no inodes in `/run`, no hook connected and `/health` was ok | [`/health` missed it](bugs/health-misses-unwritable-door.md) |
+
+## Found right
+
+### The core
+
+| Tried | Result |
+|---|---|
+| Three recorded runs with joined hosts, relays and 3 or 5 replicas, under kills, pauses, cuts, slow and wiped disks, ext4 power cuts, restores and refusals | The tester's own checker found no lost transfer or destination, leftover or stale epoch in 10.8 million checks. These runs fetched no bytes |
+| Real traffic through 14 agents, under the faults of `faults.yaml` | 126 GB were verified, and `foreflow check` passed. The machine was too busy for timings |
+| The cap of 125,000 blocks with no destination | Exact in 27 checks. Blocks that are skipped at the cap are not announced when room returns |
+| A stalled planner | Stalls of 145 ms ended no lease. Those from 400 ms ended all within 188 ms |
+| A relay that repeats or alters frames | No lease grew longer |
+| One slow disk, catching up over 20 Mbit/s, and a silent host's return | Right |
+
+### The connectors
+
+Each was run once.
+
+- MapReduce with the ShuffleHandlers of 2.10, 3.3 and 3.5, with marks and mixes of TLS and keep-alive, while agents were killed, paused and switched between modes.
+- A disk that hung for 172 s under MapReduce.
+- The fallback of push-based shuffle on YARN, with a NodeManager killed.
+- HDFS with tokens, encryption and appends.
+- With the hook only: Spark's service on Java 8 and 25, with attaching, SASL and AES; full shuffle disks; and duplicate and rewritten outputs.
+- A timeout of 6 s on an overloaded disk. Plain Spark failed 24 fetches, the hooked one none, and 19 after the agent's kill.
+
+### The operator's tools
+
+- Kerberos on a real ResourceManager, with expired tickets, new keytabs and a paused KDC.
+- A Spark master's failover.
+- SNMP 3, through switches' restarts and changed engines.
+- A rolling upgrade from 0.2.0 and back, that release's snapshot, and the log of 9b87c53a.
+- Backup and restore of 204,000 runs.
+- `up` with two applications.
+- `verdict` on disks that were cached, sequential, seeking, or shared with writes.
+
+## Corrupt blocks
+
+[An earlier run](auditing-the-hook.md) had I/O errors and corrupt blocks, and its disk was blamed. One second of failed writes gave corrupt blocks and aborted jobs without Foreflow too: in 2 of 3 plain runs, and 2 of 2 hooked ones.
+That fits, and proves nothing. With no forced write-back, only the hooked run was harmed, once in two, perhaps because the agent [dropped cached blocks](bugs/cached-shuffle-dropped-before-second-read.md).
+
+## Leads
+
+None of these has been shown to be a bug, or ruled out.
+
+| Lead | Evidence |
+|---|---|
+| A relay that substituted an old frame, or an old nonce, was not left within 20 s | Seen once each |
+| A restore of 391,000 runs was unfinished after 300 s | Seen under heavy load |
+| While a KDC was paused for 40 s, a running job showed as failed, and no failing source was named | Seen |
+| Equal tenants got 800 MB against about 310, just after one's shuffle was deleted | Seen twice |
+| `ExplainIT` failed: agents counted 11.9 s of waits, and Spark 17.0 | 1 of 2 runs after the fixes. 0.3.0 passed its one run |
+| `ChurnTest` failed on a busy machine, with lapsed leases, second sessions or a handover | 4 of 4 runs after the fixes, and 2 of 2 of 0.3.0 |
+| Differing topologies keep the delay before a new connection at 400 to 800 ms | Read |
+| A feed's snapshot applies an old `gone` after a retry's news | Read |
+| A rack that rejoins may make the planner late | Read |
+
+After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
+
+## Not reached
+
+| Part | Not tried |
+|---|---|
+| The core | Differing topologies, the limits of 8 and 48 MiB, exceptions in the planner, and memory at 2,400 hosts |
+| The connectors | Kerberos, Tez's asynchronous HTTP and `max.connections` in real jobs, broadcasts and other programs' reads, Spark's limit of 100 s, attaching to unknown versions, and Log4j 1 |
+| The operator's tools | The directories of 32c34be, the snapshots of 9b87c53a, mixed releases of relays and reporters, `up` with Hadoop, and Kubernetes with jobs |
+| The fixes | No record of clients' requests under load and faults was checked after the last fixes. The changed units have not run under a real systemd |
+
+These earlier leads were not followed up:
+
+| Part | Lead |
+|---|---|
+| Controllers | Leftover drafts count towards `quota`. `Applier.apply` counts a queued entry as applied. `LoggedReducers.SIZE_MAX` allows 1.6 GB. `Feed.append` prunes only on an append. `SnapshotFetch.accept` asks again for each repeated offer |
+| Joining | The chart's token lasts seven days with `existingSecret`. A controller may miss the first step of an authority's change |
+| The agent | 4,000 stopped connections cost a server 36% of a core. Beside a very wide shuffle, a fetch of 1 kB waited 19 s. Each was seen once |
+| Marks | A retired host's connections stayed marked, twice. `Mark.takeOff` writes 0, and not the socket's earlier value. Each of Hadoop's short connections may pay a timeout on a dead path |
+| Commands | `install` from an old folder moves the link back. `RunningJvm.load` reports success when the hook stands aside. A SWIM trace with quoted cells or exponents was refused. `LogFiles.at` skips a rolled directory in silence |
