@@ -8,7 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Asks {@code ip} and {@code tc} on the switch itself. Only another network namespace needs root. */
 record LinuxPorts(List<String> names, Optional<String> namespace) implements PortSource {
@@ -43,14 +45,23 @@ record LinuxPorts(List<String> names, Optional<String> namespace) implements Por
         List<String> command = new ArrayList<>(List.of(program));
         namespace.ifPresent(name -> command.addAll(List.of("-n", name)));
         command.addAll(List.of("-s", "-j", object, "show"));
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        return jsonFrom(command);
+    }
+
+    static JsonNode jsonFrom(List<String> command) throws IOException {
+        Process process = new ProcessBuilder(command).start();
         process.onExit()
                 .completeOnTimeout(process, LIMIT_SECONDS, TimeUnit.SECONDS)
                 .thenRun(() -> process.toHandle().destroyForcibly());
+        // On a thread of its own, since a program stops while either of its pipes is full.
+        CompletableFuture<String> complaints = CompletableFuture.supplyAsync(
+                () -> process.errorReader().lines().collect(Collectors.joining(" ")),
+                task -> new Thread(task, "port-errors").start());
         String answer = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (Processes.awaitEnd(process) != 0) {
+            String reason = complaints.exceptionally(unread -> "").join();
             throw new IOException(
-                    String.join(" ", command) + ": " + (answer.isBlank() ? "it gave no answer" : answer.strip()));
+                    String.join(" ", command) + ": " + (reason.isBlank() ? "it gave no answer" : reason.strip()));
         }
         return Json.MAPPER.readTree(answer);
     }

@@ -4,6 +4,7 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.controller.switches.ReporterConfig.Snmp;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -121,9 +122,9 @@ final class SnmpPorts implements PortSource {
         }
         return common.user(settings.user().get(), engine)
                 .auth(TargetBuilder.AuthProtocol.hmac192sha256)
-                .authPassphrase(secret.toString())
+                .authPassphrase(secret)
                 .priv(TargetBuilder.PrivProtocol.aes128)
-                .privPassphrase(secret.toString())
+                .privPassphrase(secret)
                 .done()
                 .build();
     }
@@ -154,7 +155,8 @@ final class SnmpPorts implements PortSource {
 
     private static OctetString readSecret(Path file) {
         try {
-            return new OctetString(Files.readString(file).strip());
+            return new OctetString(
+                    Files.readString(file).replaceFirst("^\uFEFF", "").strip().getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw BadInputException.ofFile(file + ": cannot be read", e);
         }

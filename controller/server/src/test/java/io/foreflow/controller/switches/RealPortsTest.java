@@ -43,6 +43,8 @@ class RealPortsTest {
                 rocommunity %1$s 127.0.0.1
                 createUser foreflow SHA-256 %1$s AES %1$s
                 rouser foreflow priv
+                createUser umlaut SHA-256 geheim-größe9 AES geheim-größe9
+                rouser umlaut priv
                 """.formatted(SECRET));
         Path log = directory.resolve("log");
         ProcessBuilder builder = new ProcessBuilder(
@@ -80,6 +82,17 @@ class RealPortsTest {
                 Thread.sleep(250);
             }
         }
+    }
+
+    @Test
+    void aPassphraseNeedNotBeAscii() throws IOException {
+        assertThat(snmp(Optional.of("umlaut"), "geheim-größe9", "lo").read()).hasSize(1);
+    }
+
+    @Test
+    void aSecretMayBeSavedOnWindows() throws IOException {
+        assertThat(snmp(Optional.of("foreflow"), "\uFEFF" + SECRET + "\r", "lo").read())
+                .hasSize(1);
     }
 
     @Test
