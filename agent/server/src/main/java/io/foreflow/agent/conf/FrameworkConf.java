@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class FrameworkConf {
     private static final String SCRIPT = "spark-env.sh";
     private static final String DEFAULTS = "spark-defaults.conf";
+    private static final String SERVICE_ENABLED = "spark.shuffle.service.enabled";
     private static final String INSTEAD = "; list the directories under 'framework' instead";
     private static final Logger LOG = LoggerFactory.getLogger(FrameworkConf.class);
 
@@ -88,20 +89,34 @@ public final class FrameworkConf {
     public boolean hasShuffleService() {
         return framework == Framework.HADOOP
                 || !hasSparkDefaults()
-                || spark("spark.shuffle.service.enabled")
-                        .filter("true"::equalsIgnoreCase)
-                        .isPresent();
+                || Boolean.parseBoolean(spark(SERVICE_ENABLED).orElse(""))
+                || (!isOnYarn()
+                        && (Boolean.parseBoolean(lastValue(SERVICE_ENABLED, serviceOptions()))
+                                || SeparateService.runsFrom(directory)));
+    }
+
+    /** The variable whose options go to the process that holds the shuffle service, and to no other. */
+    public String serviceVariable() {
+        return isOnYarn()
+                ? "YARN_NODEMANAGER_OPTS"
+                : SeparateService.runsFrom(directory) ? "SPARK_SHUFFLE_OPTS" : "SPARK_WORKER_OPTS";
     }
 
     /** The JVM options of the process that holds the shuffle service, with the variables that are in doubt unexpanded. */
     public String serviceOptions() {
-        return isOnYarn()
-                ? hadoopOptions("YARN_NODEMANAGER_OPTS", "YARN_OPTS", "HADOOP_OPTS")
-                : workerOptions().map(Value::text).collect(Collectors.joining(" "));
+        if (!isOnYarn()) {
+            return textOf(environment, "SPARK_DAEMON_JAVA_OPTS") + " " + textOf(environment, serviceVariable());
+        }
+        ShellVariables scripts = hadoopScripts("hadoop-env.sh", "yarn-env.sh");
+        String own = textOf(scripts, "YARN_OPTS") + " " + textOf(scripts, serviceVariable());
+        // Hadoop's yarn-config.sh puts YARN_OPTS, if that is set, in the place of HADOOP_OPTS.
+        return textOf(scripts, "YARN_OPTS").isEmpty() || own.contains("HADOOP_OPTS")
+                ? textOf(scripts, "HADOOP_OPTS") + " " + own
+                : own;
     }
 
     public String dataNodeOptions() {
-        return hadoopOptions("HDFS_DATANODE_OPTS");
+        return textOf(hadoopScripts("hadoop-env.sh"), "HDFS_DATANODE_OPTS");
     }
 
     /** An entry may begin with its kind of storage and a scheme, as in {@code [DISK]file:///data}. */
@@ -114,13 +129,13 @@ public final class FrameworkConf {
                         .toList();
     }
 
-    private String hadoopOptions(String... variables) {
-        return Stream.of("hadoop-env.sh", "yarn-env.sh")
-                .map(hadoopDirectory::resolve)
-                .map(script -> new ShellVariables(script, textOf(script)))
-                .flatMap(script -> Stream.of(variables).flatMap(name -> script.get(name).stream()))
-                .map(Value::text)
-                .collect(Collectors.joining(" "));
+    /** One shell runs them in turn, so each adds to what the last has set, or replaces it. */
+    private ShellVariables hadoopScripts(String... names) {
+        return new ShellVariables(
+                hadoopDirectory,
+                Stream.of(names)
+                        .map(name -> textOf(hadoopDirectory.resolve(name)))
+                        .collect(Collectors.joining("\n")));
     }
 
     public String executorOptions() {
@@ -138,15 +153,19 @@ public final class FrameworkConf {
         return Optional.ofNullable(defaults.getProperty(key)).map(String::strip);
     }
 
-    /** What such an option gives it, if that is certain. Of several, the JVM takes the last. */
+    /** What an option gives the worker, or a service that runs apart, if that is certain. */
     public Optional<String> forWorker(String key) {
-        String option = "-D" + key + "=";
-        return workerOptionsWith(key)
+        return optionsWith(key, serviceVariable(), "SPARK_DAEMON_JAVA_OPTS")
                 .findFirst()
                 .filter(options -> options.doubt().isEmpty())
-                .map(options -> options.text()
-                        .substring(options.text().lastIndexOf(option) + option.length())
-                        .split("\\s", 2)[0]);
+                .map(options -> lastValue(key, options.text()));
+    }
+
+    /** Of several, the JVM takes the last. Empty if there is none. */
+    private static String lastValue(String key, String options) {
+        String option = "-D" + key + "=";
+        int at = options.lastIndexOf(option);
+        return at < 0 ? "" : options.substring(at + option.length()).split("\\s", 2)[0];
     }
 
     /** From Hadoop's files. */
@@ -183,7 +202,7 @@ public final class FrameworkConf {
 
     private Optional<Value> sparkLocalDir() {
         String key = "spark.local.dir";
-        return workerOptionsWith(key)
+        return optionsWith(key, "SPARK_WORKER_OPTS", "SPARK_DAEMON_JAVA_OPTS", "SPARK_SHUFFLE_OPTS")
                 .map(options -> new Value("", options.where(), "is set in a JVM option"))
                 .findFirst()
                 .or(() -> spark(key)
@@ -193,13 +212,10 @@ public final class FrameworkConf {
                                 text.contains("$") ? "depends on a variable" : "")));
     }
 
-    private Stream<Value> workerOptionsWith(String key) {
-        return workerOptions().filter(options -> options.text().contains("-D" + key + "="));
-    }
-
-    private Stream<Value> workerOptions() {
-        return Stream.of("SPARK_WORKER_OPTS", "SPARK_DAEMON_JAVA_OPTS", "SPARK_SHUFFLE_OPTS")
-                .flatMap(name -> environment.get(name).stream());
+    private Stream<Value> optionsWith(String key, String... variables) {
+        return Stream.of(variables)
+                .flatMap(name -> environment.get(name).stream())
+                .filter(options -> options.text().contains("-D" + key + "="));
     }
 
     private List<Path> logs() {
@@ -231,6 +247,10 @@ public final class FrameworkConf {
             }
         }
         return paths;
+    }
+
+    private static String textOf(ShellVariables script, String variable) {
+        return script.get(variable).map(Value::text).orElse("");
     }
 
     /** Empty for a missing file. Bytes that are not UTF-8 matter only in a value that is used. */

@@ -47,7 +47,7 @@ record HookChecks(File directory, JsonNode status, Findings findings) {
         String needed = conf.hasShuffleService() ? service : executors;
         String where = !conf.hasShuffleService()
                 ? "spark.executor.extraJavaOptions"
-                : conf.isOnYarn() ? "YARN_NODEMANAGER_OPTS in yarn-env.sh" : "SPARK_WORKER_OPTS in spark-env.sh";
+                : conf.serviceVariable() + (conf.isOnYarn() ? " in yarn-env.sh" : " in spark-env.sh");
         String fix = "add what 'foreflow hook --dir " + directory + "' prints to " + where;
         if (loadsHook(needed)) {
             findings.ok("the framework's settings load the hook");

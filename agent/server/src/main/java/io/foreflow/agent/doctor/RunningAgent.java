@@ -7,14 +7,18 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import io.foreflow.agent.admin.HostHealth;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.StateDirectory;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Json;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 
 /** Asks the agent that runs on this host how it really is. */
@@ -24,9 +28,14 @@ record RunningAgent(AgentConfig config, Findings findings) {
 
     private static final long LEASE_POLL_MILLIS = 500;
 
-    /** Returns whether an agent answers. */
+    /** Returns whether an agent answers, or has been found dead or hung. */
     boolean check() {
-        JsonNode status = ask("/api/status");
+        JsonNode status;
+        try {
+            status = fetch("/api/status");
+        } catch (CompletionException silence) {
+            return hasRunHere() && explain(silence);
+        }
         if (!status.has("mode")) {
             return false;
         }
@@ -48,6 +57,31 @@ record RunningAgent(AgentConfig config, Findings findings) {
         compare("controllers", config.describeControllers(), Level.FAIL);
         if (!config.controllers().isEmpty()) {
             checkLease();
+        }
+        return true;
+    }
+
+    /** A host may be checked before its agent's first start. One that joins gets here only once it has joined. */
+    private boolean hasRunHere() {
+        return config.join().isPresent()
+                || config.state()
+                        .map(StateDirectory::new)
+                        .filter(StateDirectory::hasBeenUsed)
+                        .isPresent();
+    }
+
+    /** Any other failure, such as a bad certificate, has a check of its own. */
+    private boolean explain(CompletionException silence) {
+        if (silence.getCause() instanceof TimeoutException || silence.getCause() instanceof ConnectTimeoutException) {
+            findings.fail(
+                    "the agent does not answer at " + config.status().orElseThrow(),
+                    "restart it, as by 'systemctl restart foreflow-agent', and read its log");
+        } else if (silence.getCause() instanceof ConnectException) {
+            findings.fail(
+                    "the agent is not running, so this host's fetches get no help",
+                    "start it, as by 'systemctl start foreflow-agent', and read in its log why it stopped");
+        } else {
+            return false;
         }
         return true;
     }
@@ -78,13 +112,21 @@ record RunningAgent(AgentConfig config, Findings findings) {
 
     /** A null node for a page that the agent does not have, and a missing one if it gives no answer. */
     JsonNode ask(String path) {
+        try {
+            return fetch(path);
+        } catch (CompletionException e) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private JsonNode fetch(String path) {
         if (config.status().isEmpty()) {
             return MissingNode.getInstance();
         }
         try (StatusClient client = new StatusClient(Network.of(config.tls()))) {
             Reply reply = client.get(config.status().get(), path).join();
             return reply.code() == Reply.NOT_FOUND ? NullNode.getInstance() : Json.MAPPER.readTree(reply.body());
-        } catch (CompletionException | JsonProcessingException | BadInputException e) {
+        } catch (JsonProcessingException | BadInputException e) {
             return MissingNode.getInstance();
         }
     }

@@ -24,6 +24,11 @@ public record StateDirectory(Path directory) {
         return directory.resolve("shuffles");
     }
 
+    /** Whether an agent has left a file of its own here. */
+    public boolean hasBeenUsed() {
+        return Files.exists(adminToken()) || Files.exists(accounts());
+    }
+
     /** Returns the token, which it writes if there is none. */
     String ensureToken() {
         try {

@@ -68,6 +68,15 @@ class DoctorTest {
     }
 
     @Test
+    void failsForAnAgentThatHasRunAndIsDeadOrHung() throws IOException {
+        host.write("state/shuffles", "");
+        assertProblems("", "FAIL the agent is not running");
+        try (ServerSocket hung = new ServerSocket(host.statusPort, 50, InetAddress.getLoopbackAddress())) {
+            assertProblems("", "FAIL the agent does not answer at 127.0.0.1:" + hung.getLocalPort());
+        }
+    }
+
+    @Test
     void namesMissingAndSharedDisksAndLowWatchLimits() throws IOException {
         host.write("inotify/max_user_watches", "8192\n");
         assertProblems(

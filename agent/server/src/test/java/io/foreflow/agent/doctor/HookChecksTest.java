@@ -93,6 +93,58 @@ class HookChecksTest {
     }
 
     @Test
+    void knowsOfAServiceThatOnlyTheWorkersOptionsEnable() throws IOException {
+        String enabled = "SPARK_WORKER_OPTS=-Dspark.shuffle.service.enabled=true\n";
+        spark(enabled, "spark.executor.extraJavaOptions " + option);
+        assertProblems("prints to SPARK_WORKER_OPTS");
+        spark(enabled + "SPARK_WORKER_OPTS=\"$SPARK_WORKER_OPTS " + option + "\"", "");
+        assertProblems();
+    }
+
+    @Test
+    void aServiceThatRunsApartGetsOtherOptionsThanAWorker() throws IOException {
+        spark("SPARK_SHUFFLE_OPTS=" + option, SERVICE);
+        assertProblems("prints to SPARK_WORKER_OPTS");
+
+        String classPath = host.directory + "/conf/:/opt/spark/jars/*";
+        Process service = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "echo; read line",
+                        "java",
+                        "-cp",
+                        classPath,
+                        "org.apache.spark.deploy.ExternalShuffleService")
+                .start();
+        try {
+            assertThat(service.getInputStream().read()).isEqualTo('\n');
+            assertProblems();
+            spark("SPARK_WORKER_OPTS=" + option, SERVICE);
+            assertProblems("prints to SPARK_SHUFFLE_OPTS");
+        } finally {
+            service.destroyForcibly();
+        }
+    }
+
+    @Test
+    void anOptionThatHadoopsScriptsReplaceLoadsNoHook() throws IOException {
+        framework = "hadoop";
+        host.write("conf/mapred-site.xml", "<configuration/>");
+        host.write("conf/hadoop-env.sh", "export HADOOP_OPTS=\"$HADOOP_OPTS " + option + "\"");
+        assertProblems();
+        host.write("conf/yarn-env.sh", "export YARN_OPTS=\"$YARN_OPTS -Xss4m\"");
+        assertProblems("prints to YARN_NODEMANAGER_OPTS");
+        host.write("conf/yarn-env.sh", "export YARN_OPTS=\"${HADOOP_OPTS} -Xss4m\"");
+        assertProblems();
+
+        host.write("conf/hadoop-env.sh", "export YARN_NODEMANAGER_OPTS=" + option);
+        host.write("conf/yarn-env.sh", "export YARN_NODEMANAGER_OPTS=\"$YARN_NODEMANAGER_OPTS -Xss4m\"");
+        assertProblems();
+        host.write("conf/yarn-env.sh", "export YARN_NODEMANAGER_OPTS=-Xss4m");
+        assertProblems("prints to YARN_NODEMANAGER_OPTS");
+    }
+
+    @Test
     void findsTheHookInTheNodeManagersOptions() throws IOException {
         spark("HADOOP_CONF_DIR=../hadoop\nSPARK_WORKER_OPTS=" + option, SERVICE + "spark.master yarn");
         host.write("hadoop/yarn-site.xml", "<configuration/>");
