@@ -57,7 +57,10 @@ spec:
             - name: node-{{ $number }}
               mountPath: {{ $path | quote }}
               readOnly: true
-              {{- if semverCompare ">=1.31-0" $.Capabilities.KubeVersion.Version }}
+              {{- if has $path $agent.disks }}
+              # A disk may be mounted after the agent starts. Kubernetes forbids recursiveReadOnly beside this.
+              mountPropagation: HostToContainer
+              {{- else if semverCompare ">=1.31-0" $.Capabilities.KubeVersion.Version }}
               recursiveReadOnly: IfPossible
               {{- end }}
             {{- end }}

@@ -53,8 +53,11 @@ spec:
             - {name: FOREFLOW_JAVA_OPTS, value: {{ $controller.javaOptions | quote }}}
           ports:
             - {name: status, containerPort: 7602}
+          # An open port is not enough: an upgrade or a drain must wait until this replica has caught up.
           readinessProbe:
-            tcpSocket: {port: status}
+            exec:
+              command: [env, FOREFLOW_JAVA_OPTS=, foreflow, ready, --config, /etc/foreflow/controller.yaml]
+            timeoutSeconds: 20
           resources:
             requests: {cpu: {{ $controller.cpu }}, memory: {{ $controller.memory }}}
           securityContext:

@@ -9,6 +9,7 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Durations;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.node.ControllerCommand;
+import io.foreflow.controller.node.ReadyCommand;
 import io.foreflow.controller.raft.command.ReplicaCommand;
 import io.foreflow.controller.switches.ReporterCommand;
 import io.foreflow.controller.switches.RulesCommand;
@@ -63,6 +64,7 @@ public final class Main {
             CertsCommand.class,
             DoctorCommand.class,
             ControllerCommand.class,
+            ReadyCommand.class,
             AgentCommand.class,
             HookCommand.class,
             ReporterCommand.class,

@@ -1,6 +1,7 @@
 package io.foreflow.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AutoClose;
@@ -81,6 +84,18 @@ class ChartIT {
     }
 
     @Test
+    void anAgentSeesADiskThatIsMountedAfterItsStart() throws Exception {
+        String agents = cluster.run("helm template late release/deploy/chart --show-only templates/agents.yaml"
+                + " --set image=foreflow:test,agent.disks={/mnt/disk1}");
+
+        assertThat(cluster.run(
+                        "kubectl create --dry-run=server --filename - --output"
+                                + " jsonpath={..volumeMounts[?(@.mountPropagation==\"HostToContainer\")].mountPath}",
+                        agents))
+                .isEqualToIgnoringWhitespace("/mnt/disk1");
+    }
+
+    @Test
     void agentsCanReadNeitherPodsNorSecrets() throws Exception {
         assertThat(cluster.run(
                         "kubectl auth can-i --list --namespace jobs --as system:serviceaccount:foreflow:ff-agent"))
@@ -121,7 +136,17 @@ class ChartIT {
         Path volume = Files.createDirectories(home.resolve(PODS + "/1/volumes/kubernetes.io~empty-dir/foreflow"));
         Map<String, Integer> ports = mountSettings();
         String foreflow = "env FOREFLOW_NAME=n1 FOREFLOW_ADDRESS=127.0.0.1 release/foreflow ";
+        String probe = podOf("statefulset/ff-controller")
+                .at("/containers/0/readinessProbe/exec/command")
+                .valueStream()
+                .map(word -> word.asText()
+                        .replaceFirst("^foreflow$", "release/foreflow")
+                        .replace("/etc/foreflow/", ""))
+                .collect(Collectors.joining(" "));
+        assertThat(probe).contains("foreflow ready");
+        assertFailsWithoutAMajority(probe, foreflow);
         cluster.start("controller", foreflow + "controller --config controller.yaml");
+        await().untilAsserted(() -> assertThat(cluster.run(probe)).contains("ok"));
         cluster.start("agent", foreflow + "agent --config agent.yaml");
 
         FutureTask<Pipes> meeting = new FutureTask<>(() -> Offer.connect(volume, "spark-1", refusal -> {}));
@@ -144,6 +169,20 @@ class ChartIT {
                 .formatted(ports.get("7602"));
         await().untilAsserted(() -> assertThat(cluster.run(runs)).contains("end_millis"));
         assertThat(cluster.run(runs)).doesNotContain("failed");
+    }
+
+    /** One replica of three, on ports of its own. */
+    private static void assertFailsWithoutAMajority(String probe, String foreflow) throws Exception {
+        Files.writeString(home.resolve("lone.yaml"), """
+                listen: %d
+                status: %d
+                replica: {id: 0, peers: [%d, %d, %d], directory: lone}
+                join: {authority: certs/authority.pem, key: certs/authority.key}
+                """.formatted(
+                        Stream.generate(cluster.ports::next).limit(5).toArray()));
+        cluster.start("lone", foreflow + "controller --config lone.yaml");
+        await().untilAsserted(() -> assertThatThrownBy(() -> cluster.run(probe.replace("controller.yaml", "lone.yaml")))
+                .hasMessageContaining("not ready"));
     }
 
     /** Writes the release's files as its pods would get them, but for paths under {@link #home} and free ports of loopback, which it returns. */
