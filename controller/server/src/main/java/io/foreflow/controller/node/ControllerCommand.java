@@ -14,7 +14,7 @@ public final class ControllerCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The controller's settings.")
     private Path file;
 
-    @Option(names = "--check", description = "Only check the settings.")
+    @Option(names = "--check", description = "Only check the settings, and that the directory fits them.")
     private boolean checks;
 
     /** A replica that cannot go on exits, so that the others elect a leader and its supervisor may start it again. */
@@ -24,6 +24,7 @@ public final class ControllerCommand implements Callable<Integer> {
         ControllerConfig config =
                 SettingsFile.read(file, ControllerConfig.class).value();
         if (checks) {
+            config.replica().checkDirectory();
             return 0;
         }
         ReloadedJobSetup jobs = new ReloadedJobSetup(file, config);

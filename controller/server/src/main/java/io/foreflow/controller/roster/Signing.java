@@ -3,6 +3,7 @@ package io.foreflow.controller.roster;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
+import io.foreflow.common.MachineFaultException;
 import io.foreflow.common.authority.Signer;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.tls.Certificates;
@@ -26,20 +27,6 @@ import java.util.stream.Stream;
 
 /** A controller's use of the authority's key. One thread owns it. */
 final class Signing {
-    /** It is no fault of the settings, so the unit must start the controller again. */
-    private static final class DiskException extends BadInputException {
-        private static final long serialVersionUID = 1L;
-
-        DiskException(IOException cause) {
-            super(describe("cannot keep this controller's certificate", cause), cause);
-        }
-
-        @Override
-        public int exitStatus() {
-            return 1;
-        }
-    }
-
     private final RosterSettings settings;
     private final ReplicaConfig replica;
     private final NodeId self;
@@ -54,7 +41,7 @@ final class Signing {
         try {
             renewOwn();
         } catch (IOException e) {
-            throw new DiskException(e);
+            throw new MachineFaultException("cannot keep this controller's certificate", e);
         }
     }
 
