@@ -1,9 +1,11 @@
 package io.foreflow.agent.server.pagecache;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -11,13 +13,16 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A real disk of HDFS's. It has threads of its own, so one that hangs delays no other. */
 public final class BlockPages implements BlockDisk {
-    /** Even starting a read waits while the device's queue is full, so short reads do not share one thread. */
-    private static final int SHORT_THREADS = 8;
+    /** Even starting a read waits while the device's queue is full, and a cached one must not wait behind that. So each has a thread. */
+    private static final int SHORT_THREADS_MAX = 256;
 
     /** Checksums are read in steps of this, which cover 32 MB and take a third of a seek's time. */
     private static final int CHECKSUM_WINDOW_BYTES = 256 << 10;
@@ -42,13 +47,28 @@ public final class BlockPages implements BlockDisk {
         this.drive = drive;
         starter = Drive.threads("scan", 1, Integer.MAX_VALUE);
         waiter = Drive.threads("await-scan", 1, Integer.MAX_VALUE);
-        overtakers = Drive.threads("short-scan", SHORT_THREADS, Integer.MAX_VALUE);
+        overtakers = new ThreadPoolExecutor(
+                0,
+                SHORT_THREADS_MAX,
+                10,
+                SECONDS,
+                new SynchronousQueue<>(),
+                new DefaultThreadFactory("short-scan", true));
         dropper = CompletableFuture.delayedExecutor(
                 DROP_DELAY_MILLIS, MILLISECONDS, Drive.threads("drop-scan", 1, Drive.WAITING_MAX));
     }
 
     @Override
     public CompletableFuture<Long> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
+        try {
+            return onThreads(files, start, end, overtakes, begun);
+        } catch (RejectedExecutionException allWaitForTheDisk) {
+            return CompletableFuture.completedFuture(-1L);
+        }
+    }
+
+    private CompletableFuture<Long> onThreads(
+            BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
         return CompletableFuture.supplyAsync(() -> startReading(files, start, end), overtakes ? overtakers : starter)
                 .thenCompose(deviceBytes -> {
                     if (deviceBytes < 0) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,6 +82,25 @@ class BlockPagesTest {
             DiskFiles.read(data, 0, MIB);
             return pages.load(files, 1000, MIB / 2, true, () -> {}).join() == 0;
         });
+    }
+
+    @Test
+    void aCachedLoadWaitsForNoThreadThatTheDiskHolds() {
+        CompletableFuture<Void> disk = new CompletableFuture<>();
+        Thread caller = Thread.currentThread();
+        try {
+            for (int stuck = 0; stuck < 64; stuck++) {
+                pages.load(files, 0, 2 * MIB, true, () -> {
+                    if (!Thread.currentThread().equals(caller)) {
+                        disk.join();
+                    }
+                });
+            }
+
+            assertThat(pages.load(files, 0, 2 * MIB, true, () -> {})).succeedsWithin(Duration.ofSeconds(20));
+        } finally {
+            disk.complete(null);
+        }
     }
 
     @Test
