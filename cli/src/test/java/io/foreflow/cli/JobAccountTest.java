@@ -66,6 +66,7 @@ class JobAccountTest {
                 List.of(1000L * number, 1000L * number + 2000),
                 List.of(),
                 List.of(),
+                List.of(),
                 new Measured.Open(0, 0, 0, ""));
         return new ShuffleStory(
                 "app/" + number,

@@ -1,6 +1,7 @@
 package io.foreflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
@@ -116,6 +117,18 @@ class LivePageIT {
             browser.type("input", "");
             browser.awaitText("12 of 900 shuffles");
             browser.assertWellFormed("live");
+
+            String focused = "return document.activeElement.parentNode.dataset.id";
+            browser.type("input", "nightly-59");
+            browser.awaitText("11 of 900 shuffles");
+            browser.run("document.querySelector('[data-id=\"app-599/0\"] summary').focus()");
+            AgentReport.Builder fetching = reportOf(599).toBuilder();
+            fetching.getShufflesBuilder(0).setLastFetchAgeMillis(0);
+            watch.reported(fetching.build(), 599);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> browser.run("return document.querySelector('details').dataset.id")
+                            .equals("app-599/0"));
+            assertThat(browser.run(focused)).isEqualTo("app-599/0");
 
             browser.run("getSelection().selectAllChildren(document.querySelector('.lead'))");
             status.put("term", 4);

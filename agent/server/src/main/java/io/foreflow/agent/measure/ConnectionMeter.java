@@ -10,12 +10,14 @@ public final class ConnectionMeter {
     record ReducerId(long shuffle, int partition) {}
 
     final FetchMeter host;
+    final int clientHost;
     boolean isTimed = true;
 
     private final Map<ReducerId, WaitingReducer> reducers = new HashMap<>();
     private Wait pace = Wait.READING;
 
-    ConnectionMeter(FetchMeter host) {
+    ConnectionMeter(FetchMeter host, int clientHost) {
+        this.clientHost = clientHost;
         this.host = host;
     }
 

@@ -57,8 +57,9 @@ public final class FetchMeter implements Observer {
         return saved;
     }
 
-    public ConnectionMeter connected() {
-        return new ConnectionMeter(this);
+    /** The client's number in the topology may be {@link io.foreflow.agent.scheduler.Fetch#UNKNOWN_HOST}. */
+    public ConnectionMeter connected(int clientHost) {
+        return new ConnectionMeter(this, clientHost);
     }
 
     /** More shuffles may pass through now. Those that still have outputs may be fetched unseen. */

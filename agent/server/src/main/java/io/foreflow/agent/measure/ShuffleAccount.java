@@ -11,6 +11,7 @@ final class ShuffleAccount {
 
     final String name;
     final Totals totals = new Totals();
+    final SlowReceivers receivers = new SlowReceivers();
     /** Reducers with a fetch open, by {@link Wait}. */
     final int[] waiting = new int[Wait.values().length];
 
@@ -94,6 +95,7 @@ final class ShuffleAccount {
                 report.setSlowestDisk(disk.getIntKey()).setSlowestDiskMicros(disk.getLongValue() / 1000);
             }
         });
+        receivers.tell(report);
         if (reducersStarted > 0) {
             report.setFirstReducerAgeMillis(ageMillis(firstReducerNanos, nowNanos));
         }

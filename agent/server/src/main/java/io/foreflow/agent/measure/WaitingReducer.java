@@ -1,5 +1,6 @@
 package io.foreflow.agent.measure;
 
+import io.foreflow.agent.scheduler.Fetch;
 import java.util.ArrayDeque;
 
 /**
@@ -59,6 +60,9 @@ final class WaitingReducer {
     /** Books the time since the last call to the oldest fetch's disk, and notes what the reducer waits for now. */
     void update(long nowNanos) {
         connection.host.waited(account, wait, fetches.getFirst().disk, Math.max(0, nowNanos - sinceNanos), nowNanos);
+        if (wait == Wait.SENDING && connection.clientHost != Fetch.UNKNOWN_HOST && nowNanos - sinceNanos > 0) {
+            account.receivers.add(connection.clientHost, nowNanos - sinceNanos);
+        }
         sinceNanos = nowNanos;
         account.waiting[wait.ordinal()]--;
         wait = sent == 0 && connection.pace() == Wait.READING ? Wait.HELD : connection.pace();

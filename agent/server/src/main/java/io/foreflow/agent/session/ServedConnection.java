@@ -53,7 +53,7 @@ public final class ServedConnection {
         this.session = session;
         this.clientHost = clientHost;
         this.socket = socket;
-        this.meter = session.meter().connected();
+        this.meter = session.meter().connected(clientHost);
     }
 
     /** Whether the answers go only as fast as the client takes them. The scheduler hears at the next tick, which smooths that. */

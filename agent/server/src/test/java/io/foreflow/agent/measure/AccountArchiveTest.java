@@ -145,7 +145,7 @@ class AccountArchiveTest {
     private AccountArchive serveUntilKilled(long incarnation, long bytes) {
         FetchMeter meter = new FetchMeter(shuffle -> false, 0);
         AccountArchive archive = start(incarnation, meter);
-        meter.connected().arrived(BLOCK, true, 0).ended(bytes, false, S);
+        meter.connected(0).arrived(BLOCK, true, 0).ended(bytes, false, S);
         archive.saveIfIdle(2 * S);
         return archive;
     }

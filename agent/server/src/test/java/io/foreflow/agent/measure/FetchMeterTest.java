@@ -18,7 +18,23 @@ class FetchMeterTest {
 
     private final Set<String> passing = new HashSet<>();
     private final FetchMeter meter = new FetchMeter(passing::contains, 0);
-    private final ConnectionMeter connection = meter.connected();
+    private final ConnectionMeter connection = meter.connected(0);
+
+    @Test
+    void findsTheOneSlowReceiverAmongThousands() {
+        Block block = block(0);
+        for (int host = 0; host < 2000; host++) {
+            for (int receiver : new int[] {host, host < 1000 ? host : 3000}) {
+                ConnectionMeter client = meter.connected(receiver);
+                client.pacedBy(Wait.SENDING, 0);
+                client.arrived(block, false, 0).ended(1, false, 1_000_000);
+            }
+        }
+
+        ShuffleReport report = meter.takeUnreported(1, 1_000_000).get(0);
+        assertThat(report.getSlowestReceiver()).isEqualTo(3000);
+        assertThat(report.getSlowestReceiverMicros()).isBetween(1_000_000L - 4_000_000 / 9, 1_000_000L);
+    }
 
     @Test
     void aConnectionAtRestCostsASampleNothing() {

@@ -27,7 +27,7 @@ class ObservationTest {
     private static final long MB = 1_000_000;
 
     private final FetchMeter meter = new FetchMeter(shuffle -> false, 0);
-    private final ConnectionMeter connection = meter.connected();
+    private final ConnectionMeter connection = meter.connected(0);
     private long nowNanos;
     private boolean isCached;
     private final List<Long> probed = Collections.synchronizedList(new ArrayList<>());

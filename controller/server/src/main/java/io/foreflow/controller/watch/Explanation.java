@@ -43,6 +43,9 @@ record Explanation(
     /** A place where reducers waited less than this, in all, is not worth naming. */
     private static final double NOTABLE_SECONDS = 1;
 
+    /** More than either of two equal receivers has. */
+    private static final double MOST_SHARE = 0.67;
+
     static State stateOf(Measured shuffle, long reportMillis, long nowMillis) {
         boolean deleted = shuffle.writtenBytes() > 0 && shuffle.outputs() == 0;
         if (shuffle.firstFetchMillis() == 0) {
@@ -143,13 +146,12 @@ record Explanation(
             sentences.add("No wait was measured for " + bytes(untimedBytes)
                     + " of it, which agents know only from their services' logs.");
         }
-        addPlaces(sentences, "They waited the longest for blocks on ", shuffle.slowestDisks());
-        if (!neighbours.isEmpty() && shuffle.slowestDisks().get(0).seconds() >= NOTABLE_SECONDS) {
-            sentences.add("The first one's host was also serving " + some(neighbours) + ".");
-        }
-        addPlaces(sentences, "Answers backed up the longest at: ", shuffle.slowestSenders());
-        if (!linkFaults.isEmpty()) {
-            sentences.add("Meanwhile the switches' counters showed " + some(linkFaults) + ".");
+        if (shuffle.waits().sendingS() > shuffle.waits().totalS() / 2) {
+            addNetwork(sentences);
+            addDisks(sentences);
+        } else {
+            addDisks(sentences);
+            addNetwork(sentences);
         }
         if (traffic.observedBytes() > 0) {
             sentences.add("Not managed: agents only observed " + bytes(traffic.observedBytes())
@@ -161,6 +163,26 @@ record Explanation(
                     + percent((double) shuffle.readAheadBytes() / (double) traffic.managedBytes()) + ").");
         }
         return sentences;
+    }
+
+    private void addDisks(List<String> sentences) {
+        addPlaces(sentences, "They waited the longest for blocks on ", shuffle.slowestDisks());
+        if (!neighbours.isEmpty() && shuffle.slowestDisks().get(0).seconds() >= NOTABLE_SECONDS) {
+            sentences.add("The first one's host was also serving " + some(neighbours) + ".");
+        }
+    }
+
+    private void addNetwork(List<String> sentences) {
+        if (!linkFaults.isEmpty()) {
+            sentences.add("Meanwhile the switches' counters showed " + some(linkFaults) + ".");
+        }
+        double mostS = Math.max(NOTABLE_SECONDS, MOST_SHARE * shuffle.waits().sendingS());
+        shuffle.slowestReceivers().stream()
+                .filter(receiver -> receiver.seconds() >= mostS)
+                .forEach(receiver ->
+                        sentences.add("Of the time backed up, " + seconds(receiver.seconds()) + " was on the way to "
+                                + receiver.name() + ", so that host's own link or its tasks may set the pace."));
+        addPlaces(sentences, "Answers backed up the longest at: ", shuffle.slowestSenders());
     }
 
     private String whyUnseen() {

@@ -21,6 +21,7 @@ import java.util.Objects;
  * @param fetchingMillis the start and end of each spell in which a fetch was open
  * @param slowestDisks of each host the disk that reducers waited for the longest, and of those the worst few
  * @param slowestSenders the hosts at which reducers spent the longest waiting for the network or themselves
+ * @param slowestReceivers the hosts of those reducers. Each sender tells only of its worst, so the times may be short
  * @param open reducers with a fetch open now
  */
 public record Measured(
@@ -39,10 +40,12 @@ public record Measured(
         List<Long> fetchingMillis,
         List<Place> slowestDisks,
         List<Place> slowestSenders,
+        List<Place> slowestReceivers,
         Open open) {
 
     public Measured {
-        // A leader of 0.3.0 gives none.
+        // A leader of 0.3.0 gives neither.
+        slowestReceivers = Objects.requireNonNullElse(slowestReceivers, List.of());
         fetchingMillis = Objects.requireNonNullElse(fetchingMillis, List.of(firstFetchMillis, lastFetchMillis));
     }
 

@@ -14,10 +14,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +48,8 @@ final class ShuffleTally {
             Waits waits,
             int slowestDisk,
             double slowestDiskS,
+            int slowestReceiver,
+            double slowestReceiverS,
             Open open) {}
 
     /** The time between two reports of an agent. */
@@ -124,6 +126,8 @@ final class ShuffleTally {
                 Waits.of(report.getWaits()),
                 report.getSlowestDisk(),
                 report.getSlowestDiskMicros() / 1e6,
+                report.getSlowestReceiver(),
+                report.getSlowestReceiverMicros() / 1e6,
                 open
                         ? new Open(report.getHeld(), report.getReading(), report.getSending(), hostNames.apply(host))
                         : Open.NONE);
@@ -218,8 +222,12 @@ final class ShuffleTally {
                 firstFetchMillis,
                 lastFetchMillis,
                 fetching.bounds(),
-                longest(all, Part::slowestDiskS, true),
-                longest(all, part -> part.waits.sendingS(), false),
+                longest(
+                        all,
+                        part -> new Place(
+                                part.host, hostNames.apply(part.host) + "/disk" + part.slowestDisk, part.slowestDiskS)),
+                longest(all, part -> placeOf(part.host, part.waits.sendingS())),
+                longest(all, part -> placeOf(part.slowestReceiver, part.slowestReceiverS)),
                 new Open(
                         open.stream().mapToInt(Open::held).sum(),
                         open.stream().mapToInt(Open::reading).sum(),
@@ -230,15 +238,19 @@ final class ShuffleTally {
                                 .busiestHost()));
     }
 
+    private Place placeOf(int host, double seconds) {
+        return new Place(host, hostNames.apply(host), seconds);
+    }
+
     /** A host has a part for each of its agents. Each tells only of its own slowest disk, so a disk's sum may be short. */
-    private List<Place> longest(List<Part> all, ToDoubleFunction<Part> seconds, boolean withDisk) {
+    private static List<Place> longest(List<Part> all, Function<Part, Place> where) {
         Map<String, Place> places = new LinkedHashMap<>();
         for (Part part : all) {
-            String name = hostNames.apply(part.host) + (withDisk ? "/disk" + part.slowestDisk : "");
+            Place place = where.apply(part);
             places.merge(
-                    name,
-                    new Place(part.host, name, seconds.applyAsDouble(part)),
-                    (known, more) -> new Place(part.host, name, known.seconds() + more.seconds()));
+                    place.name(),
+                    place,
+                    (known, more) -> new Place(known.host(), known.name(), known.seconds() + more.seconds()));
         }
         return places.values().stream()
                 .filter(place -> place.seconds() > 0)

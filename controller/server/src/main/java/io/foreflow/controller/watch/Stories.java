@@ -234,10 +234,17 @@ final class Stories {
         return missedMillis.getOrDefault(host, nowMillis) - reportMillis() - UNNOTICED_MILLIS;
     }
 
+    /** An agent may know of a new host before this replica does. */
+    private String nameOf(int host) {
+        return 0 <= host && host < topology.hosts().size()
+                ? topology.hosts().get(host).name()
+                : "host " + host;
+    }
+
     private ShuffleTally tallyOf(ShuffleReport shuffle) {
         ShuffleTally tally = tallies.getAndMoveToLast(shuffle.getName());
         if (tally == null) {
-            tally = new ShuffleTally(number -> topology.hosts().get(number).name(), reportMillis());
+            tally = new ShuffleTally(this::nameOf, reportMillis());
             tallies.put(shuffle.getName(), tally);
         }
         return tally;

@@ -150,9 +150,9 @@ function links(racks, direction) {
 }
 
 function fabric({ switches_leased: switches }, { racks }) {
-  const title = 'Which links are busiest?';
+  const title = 'Which uplinks are busiest?';
   if (!switches) return section(title, 'No switch reports to Foreflow, so nothing is known of the links.');
-  return section(title, 'Each cell is one rack’s link to one spine. Point at it or touch it for its figures.',
+  return section(title, 'Each cell is one rack’s link to one spine; hosts’ own links are not shown. Point at it or touch it for its figures.',
     el('div', 'columns', links(racks, 'up'), links(racks, 'down')),
     key([shade(0), 'idle'], [shade(1), 'full'], [weakShade(1), 'has lost capacity'], [DOWN, 'down']),
     note(`The fullest switch holds ${count(Math.max(...racks.map(rack => rack.rules)))} of ${count(DATA.rule_capacity)} path rules.`));
@@ -206,15 +206,26 @@ function drawAge() {
     : el('div', 'note', status ? `From controller${status.id}, ${status.role} in term ${status.term}, ${age} ago.` : 'Asking…'));
 }
 
+// Rows are patched by position, so the focus must follow its shuffle to another.
+function keepingFocus(redraw) {
+  const idOf = node => node?.closest('details')?.dataset.id;
+  const id = idOf(document.activeElement);
+  redraw();
+  if (id === idOf(document.activeElement)) return;
+  document.activeElement.blur();
+  [...parts.shuffles.querySelectorAll('summary')].find(row => idOf(row) === id)?.focus({ preventScroll: true });
+}
+
 function draw() {
   drawAge();
   fill('health', health(view));
   leaderOnly.hidden = !view.overview;
   if (view.overview) {
     fill('tonight', view.forecast ? [tonight(view.forecast)] : []);
-    fill('shuffles', shuffleList(view));
+    keepingFocus(() => fill('shuffles', shuffleList(view)));
     fill('agents', agentList(view));
-    fill('hardware', [disks(view.overview), fabric(view.status, view.overview)]);
+    // The disks' table changes its height at most refreshes, which would move whatever followed it.
+    fill('hardware', [fabric(view.status, view.overview), disks(view.overview)]);
   }
   showTip();
 }

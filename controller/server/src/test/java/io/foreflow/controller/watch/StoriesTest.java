@@ -32,6 +32,19 @@ class StoriesTest {
     }
 
     @Test
+    void namesTheHostThatAllAnswersWaitedForAndThatBeforeAnyDisk() {
+        ShuffleReport.Builder backedUp = waited(2)
+                .setWaits(WaitTimes.newBuilder().setReadingMicros(2_000_000).setSendingMicros(100_000_000))
+                .setSlowestReceiver(1)
+                .setSlowestReceiverMicros(90_000_000);
+        report(0, 1, backedUp);
+        assertThat(text()).containsSubsequence("90.0 s was on the way to h1", "h0/disk0");
+
+        report(1, 1, backedUp.setSlowestReceiver(7));
+        assertThat(text()).doesNotContain("on the way to");
+    }
+
+    @Test
     void namesPassThroughThoughSomeFetchesWereSeen() {
         report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(100)).setPassedThrough(true));
         assertThat(text()).contains("pass-through").doesNotContain("own host's files");
