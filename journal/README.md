@@ -7,7 +7,7 @@ describes today's product, and [experiments](../experiments/README.md) keeps the
 Gains below are the entry's own, and are simulated unless they name real processes or machines. They come from different commits
 and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job time, in seconds.
 
-[Bugs](bugs/README.md) have an index of their own, and [one entry](cost-of-the-fixes.md) has what their fixes cost.
+[Bugs](bugs/README.md) have an index of their own, and two entries have what their fixes cost, [before 0.3.0](cost-of-the-fixes.md) and [after it](cost-of-the-fixes-after-0.3.0.md).
 
 ## Disks and memory
 
@@ -163,7 +163,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Testing side by side](parallel-ci.md) | Package once, and run a Maven for each module | CI: from 34 minutes to 6 |
 | [Closing the round](closing-the-round.md) | Time two new nights against both fixed commits, and run the failing inputs again | The first took 51.0 s at 763686c, 38.5 s at 32c34be and 38.6 s at 709e8d60. The second took 74.7 s, 42.6 s, and 37.3 to 42.9 s at f919ef27. The old commits' clients share no connections. Found a command that gave up on a busy leader |
 | [Earlier figures](earlier-figures/README.md) | | The manual's measurements up to commit 32c34be |
-| [The closing check](closing-check.md) | Check the promises once more before 0.3.0 | A record of its runs and limits |
+| [The closing check](closing-check.md) | Strike every kind of node under load, with a new judge | Found that a power cut could lose acknowledged transfers |
 | [Twins](twins.md) | Play the same faults on real servers with and without the hook | Found that a failed read-ahead slowed later reads |
 | [The scheduler's loosened tests](loosened-scheduler-tests.md) | Try their earlier limits again | One of five is restored |
-| [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | 31 finds, with the leads and what was not reached |
+| [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | 44 finds, with the leads and what was not reached |

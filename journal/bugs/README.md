@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug that was known at commit 9b87c53a or found afterwards: who found it, how it showed, its cause, the fix, the cost and the test.
-[Known issues](../../docs/known-issues.md) lists those that are still open, and [one entry](../cost-of-the-fixes.md) has what the fixes cost together.
+[Known issues](../../docs/known-issues.md) lists those that are still open, and two entries have what the fixes cost, [before 0.3.0](../cost-of-the-fixes.md) and [after it](../cost-of-the-fixes-after-0.3.0.md).
 Those of the proxy, its supervisor and its drains [ended with that code](../deleting-the-proxy.md).
 
 ## Replication
@@ -474,6 +474,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 
 ### The hook and tables
 
+- [A cached table's read waited for the disk](cached-table-read-waits-for-disk.md)
 - [A disk that was away refused requests that had waited](disk-away-refuses-waiting-requests.md)
 - [Holds could pass limits of Hadoop's servers and clients](holds-pass-servers-and-clients-limits.md)
 - [The hook copied blocks, wrote its log and turned read-ahead off on a server's time](hook-does-more-than-delay.md)
@@ -525,6 +526,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A busy thread kept a dead path's mark](busy-thread-keeps-dead-mark.md)
 - [With classes, a lone job got 3% of a busy link](classes-leave-lone-job-three-percent.md)
 - [A path's mark starved fetches, or everything else on the host](path-mark-fails-fetches.md)
+- [The new marks missed their spines under the old rules](upgrade-halves-the-spines.md)
 
 ### Controllers and relays
 
@@ -538,15 +540,22 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A full disk at a host's first start kept it out for good](first-start-on-full-disk-is-final.md)
 - [A host with a full disk heeded no shut-out](full-state-ignores-shut-outs.md)
 - [A host that had returned to its rack could not be named](host-back-in-rack-is-unreachable.md)
+- [A host that was off during another's shut-out does not rejoin after a lost log](host-off-at-shut-out-never-rejoins.md)
 - [Letting a name in revived its leaked key](let-in-revives-leaked-key.md)
 - [A token that was made after a voiding was void](new-token-is-void.md)
+- [A leader of 0.3.0 refuses new tokens for a day](new-token-void-under-old-leader.md)
+- [An original waits for a copy that has left](original-waits-for-departed-clone.md)
 - [A pod could speak for another application](pod-claims-anothers-id.md)
 - [A failing rack script got a live host retired](rack-script-retires-live-host.md)
+- [A host that rebooted at another address is taken for a copy](rebooted-host-taken-for-clone.md)
+- [The leader's own host is taken for a copy after a reboot](rebooted-leader-host-taken-for-clone.md)
 - [A host that was shut out joined again under its long name](shut-out-host-rejoins-by-long-name.md)
 - [A host that was shut out stayed its rack's relay](shut-out-host-stays-relay.md)
 - [After an outage, a host heard of a shut-out 23 s late](shut-out-late-after-outage.md)
+- [A shut-out keeps a retired neighbour out](shut-out-locks-out-retired-neighbour.md)
 - [Tokens failed during a change of authority](tokens-fail-in-authority-change.md)
 - [The host beside a trial's one controller joined as 127.0.1.1](trial-host-joins-as-loopback.md)
+- [A second upgrade undoes a let-in](upgrade-undoes-let-in.md)
 - [A voided token still admitted a host](voided-token-still-joins.md)
 
 ### Forecasts and reports
@@ -574,19 +583,27 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A further run of a job that had met its deadline was at risk](rerun-after-deadline-is-at-risk.md)
 - [`night` gave a range of time saved that its own nights contradicted](saving-contradicts-the-clock.md)
 - [A step's number before a month's name was taken for a day](step-before-month-never-learnt.md)
+- [A shuffle's story named every host but the slow one](story-leaves-out-slow-receiver.md)
 
 ### Installing and operating
 
+- [The chart's agents could not see a disk that was mounted late](chart-hides-late-disks.md)
+- [The chart's readiness passed controllers that were not ready](chart-passes-unready-controllers.md)
 - [Fifteen seconds of a read-only disk ended a controller for good](disk-outage-ends-controller-for-good.md)
 - [`doctor` gave a joined host with an expired certificate two wrong fixes](doctor-misleads-expired-host.md)
+- [`doctor` passed a host whose agent was dead](doctor-passes-hosts-without-help.md)
+- [`doctor` approved options that never reach the shuffle server](doctor-passes-options-that-reach-no-server.md)
 - [A second `install` deleted the agent's right to read tables](install-again-drops-rights.md)
 - [`install` took a cut copy, and Spark's worker no longer started](install-keeps-cut-copy.md)
 - [A shuffle service that ran apart lost its hook at its next start](install-misses-separate-service.md)
+- [`install` over a trial overwrote its key before it failed](install-over-trial-destroys-it.md)
 - [`install` of three controllers over a trial left no leader, in silence](install-over-trial-passes.md)
 - [`install` said that it had started nodes that could not reach Java](install-passes-roots-java.md)
 - [A controller that started before its address ended for good](late-address-ends-controller.md)
+- [A warning from `ip` or `tc` stopped the reporter](reporter-parses-warnings.md)
 - [A saved history swelled the controller, and saving a large one could end it](restore-swells-controller.md)
 - [A restore did nothing until the controller was restarted](restore-waits-for-a-restart.md)
 - [A restore lost the time saved of runs that the master still listed](saved-runs-lose-what-was-measured.md)
+- [An SNMP 3 passphrase with an umlaut was refused](snmp3-passphrase-not-ascii.md)
 - [`status --all` passed a cluster whose agents were all dead](status-passes-dead-cluster.md)
 - [systemd's watchdog would kill an agent that waited to join](watchdog-kills-waiting-agent.md)
