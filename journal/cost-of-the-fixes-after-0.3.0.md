@@ -32,9 +32,36 @@ neither show nor rule out a cost in the tail. No finished run had a refusal, an 
 
 The simulated night delivered 62.3 GB in every run. A simulation reads no byte, so it does not show that answers are right.
 
+## The way of a fetch, and storms with no night
+
+    ./foreflow bench datapath --each 2s --repeat 1
+    ./foreflow bench storm --repeat 5 --out out/storm
+
+These ran on a second machine of that size, whose host was much busier. [The data path's page](../docs/performance/datapath.md) describes the loads, all of cached files.
+
+| | f8a86fc8 | 06b4b48c |
+|---|---|---|
+| 8 MB blocks with the hook, GB/s | 12.59, 13.40, 14.44 | **4.59**, 12.00, 14.82 |
+| The plain server in the same run | 13.37, 10.72, 14.58 | **5.59**, 11.42, 13.57 |
+| 100 kB blocks with the hook, GB/s | 7.49, 9.35, 9.96 | **2.57**, 10.63, 8.86 |
+| The plain server | 7.51, 6.91, 8.85 | **2.64**, 10.64, 8.77 |
+| 10 kB blocks with the hook, thousands a second | 127, **48**, 108 | **69**, 118, 122 |
+| The plain server | 136, 108, 134 | **40**, 129, 134 |
+| One fetch at a time with the hook, median in ms | 0.319, 0.389, 0.324 | **0.841**, 0.350, 0.375 |
+| The plain server | 0.359, 0.428, 0.356 | **1.041**, 0.365, 0.419 |
+| The agent's peak resident memory in MB | 130, 130, 130 | 125, 133, 130 |
+| A storm's fetch is placed and acknowledged, p50 in ms | 36.9, 40.2, 37.2 | 41.2, 33.2, 39.1 |
+| The same, p99 | 58, 83, 52 | 63, 51, 51 |
+| Lapses | 0, 0, 0 | 0, 0, 0 |
+| The vCPUs waited for the host, in s over both commands | 49, 175, 53 | **588**, 34, 26 |
+
+No clear cost shows, but these runs are too noisy to rule out one of a tenth. With the hook, the median for 8 MB blocks is 10% lower, and that for one fetch is 16% longer.
+The plain server, which no fix touches, moved as much: 15% and 17%. The first run of 06b4b48c was slow on both servers, and its vCPUs waited longest.
+Every command exited with 0, and no storm had a refusal or an election.
+
 ## Not measured
 
-- The way of a fetch through the hook.
+- Anything after 06b4b48c. That includes 2d622c2f, which changes how cached table reads wait.
 - The night with tables, and simulated nights of 240 hosts or more.
 - Real Spark, MapReduce or Tez jobs, the demo included.
 - Fetches that wait for a real disk, kernel routers, and separate machines.
