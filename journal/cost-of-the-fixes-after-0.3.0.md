@@ -61,7 +61,7 @@ Every command exited with 0, and no storm had a refusal or an election.
 
 ## Not measured
 
-- Anything after 06b4b48c. That includes 2d622c2f, which changes how cached table reads wait.
+- Anything after 06b4b48c. That includes 2d622c2f, which changes how cached table reads wait, and cf1a624b, which changes how the agent meters fetches.
 - The night with tables, and simulated nights of 240 hosts or more.
 - Real Spark, MapReduce or Tez jobs, the demo included.
 - Fetches that wait for a real disk, kernel routers, and separate machines.
