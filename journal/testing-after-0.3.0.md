@@ -3,7 +3,7 @@
 Three models tested release 0.3.0 (commit f8a86fc8) as separate real processes: one the core, one the connectors, and one the operator's tools. A find had to repeat, and to pass with its trigger left out.
 They made 22 finds, and none gave a job a wrong byte or answer. Most causes come from reading. The machine was overloaded, so counts are firmer than times.
 
-Other models then tested the first fixes, at commit 22f61117. They made nine more finds, of which the fixes had caused eight. Tests of the fixes to joining, `install`, `estimate` and the marks, at 2cc118c1, made 13 more.
+Other models then tested the first fixes, at commit 22f61117. They made nine more finds, of which the fixes had caused eight. Tests of the fixes to joining, `install`, `estimate` and the marks, at 2cc118c1, made 13 more, and a test of the hook at cf1a624b made two.
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
 | Find | Entry |
@@ -77,7 +77,7 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 | The core | Differing topologies, the limits of 8 and 48 MiB, exceptions in the planner, and memory at 2,400 hosts |
 | The connectors | Kerberos, Tez's asynchronous HTTP and `max.connections` in real jobs, broadcasts and other programs' reads, Spark's limit of 100 s, attaching to unknown versions, and Log4j 1 |
 | The operator's tools | The directories of 32c34be, the snapshots of 9b87c53a, mixed releases of relays and reporters, `up` with Hadoop, and Kubernetes with jobs |
-| The fixes | No record of clients' requests under load and faults was checked after the last fixes, and no second model has tested those after 2cc118c1. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
+| The fixes | No record of clients' requests under load and faults was checked after the last fixes, and no second model has tested most of those after 2cc118c1. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 These earlier leads were not followed up:
 

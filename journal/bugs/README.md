@@ -480,6 +480,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [The hook copied blocks, wrote its log and turned read-ahead off on a server's time](hook-does-more-than-delay.md)
 - [One hung disk froze a whole DataNode](hung-disk-freezes-datanode.md)
 - [A lapse left a client only part of its timeout](lapse-spends-clients-timeout.md)
+- [A dropped partition closes a shared connection](missing-partition-closes-connection.md)
+- [An outage fails cached partitions that are fetched to disk](outage-fails-partitions-fetched-to-disk.md)
 - [A disk that was away for 2 s aborted a job](passing-error-taken-for-deletion.md)
 - [Refused knocks flooded a server's standard error](refused-knocks-flood-the-log.md)
 - [Releases passed Spark's limit on chunks](releases-pass-chunk-limit.md)
@@ -526,13 +528,21 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A busy thread kept a dead path's mark](busy-thread-keeps-dead-mark.md)
 - [With classes, a lone job got 3% of a busy link](classes-leave-lone-job-three-percent.md)
 - [A path's mark starved fetches, or everything else on the host](path-mark-fails-fetches.md)
+- [Placement in a storm is hardly better than hashing](storm-placement-like-hashing.md)
 - [The new marks missed their spines under the old rules](upgrade-halves-the-spines.md)
 
 ### Controllers and relays
 
 - [A cloned machine spoke as its original, and cancelled its transfers](clone-takes-originals-place.md)
+- [The leader of 40 hosts passes 1 GB](forty-hosts-pass-a-gigabyte.md)
+- [A full ledger sends office round, and keeps a dead host's transfers](full-ledger-keeps-dead-host.md)
+- [Futile handovers delay a needed one](futile-handovers-delay-real-one.md)
 - [A restore that forgot one host restarted every other agent](restore-restarts-every-agent.md)
+- [Agents take a silent relay for its own standby](returned-host-hides-standby-relay.md)
 - [A restored leader called its ledger complete without a host that it had forgotten](roll-call-misses-forgotten-host.md)
+- [A follower's answers hide a silent relay](silent-relay-left-late.md)
+- [Slow disks send office round the replicas](slow-disks-pass-office-round.md)
+- [A woken leader calls its ledger complete](woken-leader-says-complete.md)
 
 ### Joining and access
 
@@ -600,6 +610,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`install` of three controllers over a trial left no leader, in silence](install-over-trial-passes.md)
 - [`install` said that it had started nodes that could not reach Java](install-passes-roots-java.md)
 - [A controller that started before its address ended for good](late-address-ends-controller.md)
+- [`replica replace` blames a sound replica](replace-blames-sound-replica.md)
 - [A warning from `ip` or `tc` stopped the reporter](reporter-parses-warnings.md)
 - [A saved history swelled the controller, and saving a large one could end it](restore-swells-controller.md)
 - [A restore did nothing until the controller was restarted](restore-waits-for-a-restart.md)
