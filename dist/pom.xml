@@ -81,7 +81,7 @@
               <executable>sh</executable>
               <arguments>
                 <argument>-ec</argument>
-                <argument>(cd staged/staged; find foreflow agent/*.jar lib -type f | sort | xargs sha256sum) >SHA256SUMS; rm -r staged</argument>
+                <argument>(cd staged/staged; find * -type f ! -name SHA256SUMS | sort | xargs sha256sum) >SHA256SUMS; rm -r staged</argument>
               </arguments>
             </configuration>
           </execution>

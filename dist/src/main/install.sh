@@ -59,7 +59,9 @@ put() {
 copy_release() {
     target=/opt/${release##*/}
     rm -rf "$target.new"
-    cp -R "$release" "$target.new"
+    mkdir "$target.new"
+    # The operator may have put keys in the same folder.
+    (cd "$release" && awk '{ print $2 }' SHA256SUMS | xargs cp --parents -t "$target.new" SHA256SUMS)
     chmod -R a+rX,go-w "$target.new"
     sync -f "$target.new"
     for jar in "$target"/lib/*.jar; do [ -e "$target.new/lib/${jar##*/}" ] || rm -f "$jar"; done
@@ -132,10 +134,14 @@ install_agent() {
 # Java would refuse to start if the jar were missing, hence the test in the line.
 add_hook() {
     script=$(readlink -f -- "$1") jar=$home/agent/foreflow-hook.jar
-    ! grep -Eqs "^[^#]*$2=.*(javaagent:[^ ]*hook|foreflow['\"]? hook)" "$script" || return 0
+    guard="if [ -r $jar ]; then export $2=\"\${$2:-} -javaagent:$jar="
+    line="$guard$meeting\"; fi"
+    ! grep -Fxqs "$line" "$script" || return 0
+    # A line of the operator's own stays as it is.
+    grep -Fqs "$guard" "$script" || ! grep -Eqs "^[^#]*$2=.*(javaagent:[^ ]*hook|foreflow['\"]? hook)" "$script" || return 0
     if [ -e "$script" ]; then cp -af "$script" "$script.new"; else : >"$script.new"; fi
-    # shellcheck disable=SC2016  # The framework's script expands it.
-    printf '\nif [ -r %s ]; then export %s="${%s:-} -javaagent:%s=%s"; fi\n' "$jar" "$2" "$2" "$jar" "$meeting" >>"$script.new"
+    sed -i "/^if .* export $2=/s|\(-javaagent:$jar=\)[^\" ]*|\1$meeting|" "$script.new"
+    grep -q "^if .* export $2=.*-javaagent:$jar=" "$script.new" || printf '\n%s\n' "$line" >>"$script.new"
     settle "$script"
     echo "Added the hook to $2 in $1, for the server's next start."
 }

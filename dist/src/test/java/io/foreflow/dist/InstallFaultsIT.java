@@ -14,9 +14,9 @@ class InstallFaultsIT {
     /** The archive's sums must be right. Then its nodes give way to a command that does nothing. */
     private static final String RELEASE = """
             mkdir foreflow-test; cd foreflow-test; tar xzf '%s' --strip-components=1
-            sha256sum --check --quiet SHA256SUMS; [ $(grep -c 'lib/.*jar' SHA256SUMS) = $(ls lib/*.jar | wc -l) ]
+            grep -q controller/jvm.options SHA256SUMS; sha256sum --check --quiet SHA256SUMS; [ $(grep -c 'lib/.*jar' SHA256SUMS) = $(ls lib/*.jar | wc -l) ]
             ls | grep -Evx 'install|agent|systemd|SHA256SUMS' | xargs rm -r
-            printf '#!/bin/sh\\n' >foreflow; chmod +x foreflow; sed -i '/agent.foreflow-hook/!d' SHA256SUMS
+            printf '#!/bin/sh\\n' >foreflow; chmod +x foreflow; sha256sum foreflow agent/* systemd/* >SHA256SUMS
             cd ..; . "$RIGS/one-host.sh"
             """;
 
@@ -79,6 +79,20 @@ class InstallFaultsIT {
                 .containsOnlyOnce("JAVA_HOME")
                 .contains("agent.service:1", "controller.service:1")
                 .doesNotContain("RestartPrevent");
+    }
+
+    @Test
+    void itCopiesNoFileThatIsNotTheReleases() throws Exception {
+        assertThat(onHost("cp -r controller foreflow-test; put_in; find /opt -type f"))
+                .contains("foreflow-hook.jar")
+                .doesNotContain("authority.key");
+    }
+
+    @Test
+    void theWorkersOptionFollowsAChangeOfTheHooksDirectory() throws Exception {
+        assertThat(onHost("put_in; echo 'hook: /run/other' >>agent/agent.yaml; put_in; cat /opt/conf/spark-env.sh"))
+                .contains(".jar=/run/other")
+                .doesNotContain("/run/foreflow");
     }
 
     private String onHost(String script) throws Exception {

@@ -56,6 +56,7 @@ final class Estimate {
         private double offProcessorS() {
             return seconds(Metric.RUN_MILLIS)
                     - stage.metric(Metric.PROCESSOR_NANOS) / 1e9
+                    - stage.abortedMillis() / 1e3
                     - seconds(Metric.COLLECTION_MILLIS);
         }
     }

@@ -288,6 +288,7 @@ public final class SparkApplication {
         }
         stage.logged(task, metrics);
         if (!succeeded) {
+            stage.aborted(task);
             return;
         }
         int partition = info.path("Partition ID").asInt(-1);

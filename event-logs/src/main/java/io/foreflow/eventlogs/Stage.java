@@ -65,6 +65,7 @@ public final class Stage {
 
     private final long[] metrics = new long[Metric.values().length];
     private final long[] tasksMetrics = new long[Metric.values().length];
+    private long abortedMillis;
     private String query;
     private boolean hasFailed;
     private boolean isEstimated;
@@ -106,6 +107,15 @@ public final class Stage {
                     Math.max(0, measured.at(metric.ofTask).asLong());
         }
         logged = logged.plus(task);
+    }
+
+    void aborted(Task task) {
+        abortedMillis += task.computeMillis();
+    }
+
+    /** What failed and killed tasks spent outside their fetches. Spark logs no processor time for them. */
+    long abortedMillis() {
+        return abortedMillis;
     }
 
     /** Takes the properties that it was submitted with. */

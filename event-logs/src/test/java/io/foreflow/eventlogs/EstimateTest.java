@@ -127,6 +127,15 @@ class EstimateTest {
         assertThat(estimate(logs)).contains("tasks' 200 s", "1 task(s) are left out");
     }
 
+    @Test
+    void aKilledTaskIsNotTakenForIdleThoughSparkLogsNoProcessorTime(@TempDir Path logs) throws IOException {
+        remoteBytes = 0;
+        stage("cancelled scan", 100_000, 0, 0, GB);
+        events.add(2, WAITING_TASK.formatted(1, "TaskKilled").replace("60000", "0"));
+
+        assertThat(estimate(logs).lines()).last().asString().startsWith("No.");
+    }
+
     /** Its tasks take 100 s. */
     private void stage(String query, long blockBytes, long waitS, long processorS, long inputBytes) throws IOException {
         Map<String, Long> totals = Map.of(
