@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ObservationTest {
     private static final long S = 1_000_000_000;
@@ -164,6 +165,25 @@ class ObservationTest {
     @Test
     void namesADirectoryThatHasNoDevice() {
         assertThat(Devices.read(List.of(Path.of("/proc"))).uncounted()).containsExactly("/proc");
+    }
+
+    @Test
+    @ExpectedToFail(value = "every gap of under a minute counts as use", withExceptions = AssertionError.class)
+    void aTrickleOfFetchesDoesNotHideThatNearlyAllBytesWaited() {
+        FetchTiming bulk = ask(0);
+        pass(10, 200 * MB, 10_000);
+        bulk.ended(200 * MB, false, nowNanos);
+        pass(1, 0, 0);
+        for (int task = 1; task <= 4; task++) {
+            pass(29, 0, 0);
+            ask(task).ended(1000, false, nowNanos);
+            pass(1, 0, 0);
+        }
+
+        Observation.Summary summary = observation.summary();
+        assertThat(summary.diskWaitS() / summary.inUseS())
+                .as("under a tenth, the verdict is that fetches hardly wait")
+                .isGreaterThan(0.1);
     }
 
     private FetchTiming ask(int task) {

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControllerTest {
     private final AtomicBoolean breakPlanner = new AtomicBoolean();
@@ -508,6 +509,24 @@ class ControllerTest {
         assertThat(agent.lapses).isEqualTo(1);
         assertThat(agent.isPlacing()).isTrue();
         assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "with a topology file, an agent stores no term", withExceptions = AssertionError.class)
+    void anAgentThatHasRestartedMeanwhileShowsTheLoss() throws IOException {
+        byte[] old = snapshot();
+        agent.announce(0, 3);
+        rig.controller.startLeading(5);
+        rig.pass(400);
+        rig.stopAll();
+
+        Rig restored = new Rig(Fixtures::planner, 10);
+        restored.controller.restore(new ByteArrayInputStream(old));
+        restored.controller.startLeading(2);
+        restored.start(0);
+        restored.pass(2000);
+
+        assertThat(restored.controller.ledger().loss().atSeconds()).isPositive();
     }
 
     private byte[] snapshot() throws IOException {

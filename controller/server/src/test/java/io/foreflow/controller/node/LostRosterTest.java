@@ -11,6 +11,7 @@ import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Order;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers lose their whole log. */
 class LostRosterTest {
@@ -70,5 +71,37 @@ class LostRosterTest {
 
         assertThat(cluster.leader().ledgerWentBack()).isZero();
         assertThat(cluster.roster().standingBars()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the hosts still know of the shut-out", withExceptions = AssertionError.class)
+    void aShutOutKeyIsRefusedBeforeAnyHostThatHadHeardOfItAsks() throws Exception {
+        Host lost = cluster.join("lost");
+        lost.vanish();
+        cluster.order(Order.newBuilder().setShutOut("lost"));
+        cluster.loseLog();
+        cluster.start("");
+
+        String refusal = patiently()
+                .until(
+                        () -> cluster.refusalOf(lost.certificates(), cluster.claim("lost", "lost")),
+                        text -> text.isEmpty() || text.contains("shut out"));
+
+        assertThat(refusal).contains("shut out");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an agent takes another number only by a restart", withExceptions = AssertionError.class)
+    void aForgottenHostThatIsRenumberedRunsOnAndSoKeepsItsTransfers() throws Exception {
+        cluster.join("a").vanish();
+        Host second = cluster.join("b").leased();
+        cluster.loseLog();
+        cluster.start("");
+
+        patiently()
+                .until(() -> second.restarts.get() > 0
+                        || second.topology.hosts().get(0).name().equals("b"));
+
+        assertThat(second.restarts).hasValue(0);
     }
 }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RosterRulesTest {
     private Roster roster = Roster.EMPTY;
@@ -102,10 +103,7 @@ class RosterRulesTest {
 
     @Test
     void aTokenThatNamesNoVoidingGoesByItsDateAndNoSlowLeaderRevivesIt() throws IOException {
-        token = Certificates.listedIn(Authority.in(directory)
-                        .issue(new NodeId(NodeId.Role.AGENT, 3), List.of("a"))
-                        .certificate())
-                .get(0);
+        makeTokenThatNamesNoVoiding();
         long made = token.getNotBefore().toInstant().getEpochSecond();
         assertThat(Token.voidingsOutlasted(token)).isEqualTo(made - 1);
         roster = roster.with(rules().change(
@@ -136,6 +134,24 @@ class RosterRulesTest {
         makeToken(now);
 
         assertThatThrownBy(() -> join("A", "r0", "192.0.2.1")).hasMessageContaining("a is shut out");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a token that names no voiding goes by its date", withExceptions = AssertionError.class)
+    void aVoidingEndsATokenOfHelmsWhoseMakersClockWasAhead() throws IOException {
+        makeTokenThatNamesNoVoiding();
+        now = token.getNotBefore().toInstant().minusSeconds(60);
+        obey(Order.newBuilder().setVoidTokens(true).setVoidingMin(now.getEpochSecond()));
+        now = now.plusSeconds(120);
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("void");
+    }
+
+    private void makeTokenThatNamesNoVoiding() throws IOException {
+        token = Certificates.listedIn(Authority.in(directory)
+                        .issue(new NodeId(NodeId.Role.AGENT, 3), List.of("a"))
+                        .certificate())
+                .get(0);
     }
 
     private void obey(Order.Builder order) {
