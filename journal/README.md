@@ -166,4 +166,4 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The closing check](closing-check.md) | Strike every kind of node under load, with a new judge | Found that a power cut could lose acknowledged transfers |
 | [Twins](twins.md) | Play the same faults on real servers with and without the hook | Found that a failed read-ahead slowed later reads |
 | [The scheduler's loosened tests](loosened-scheduler-tests.md) | Try their earlier limits again | One of five is restored |
-| [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | 46 finds, with the leads and what was not reached |
+| [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | 48 finds, with the leads and what was not reached |

@@ -3,7 +3,7 @@
 Three models tested release 0.3.0 (commit f8a86fc8) as separate real processes: one the core, one the connectors, and one the operator's tools. A find had to repeat, and to pass with its trigger left out.
 They made 22 finds, and none gave a job a wrong byte or answer. Most causes come from reading. The machine was overloaded, so counts are firmer than times.
 
-Other models then tested the first fixes, at commit 22f61117. They made nine more finds, of which the fixes had caused eight. Tests of the fixes to joining, `install`, `estimate` and the marks, at 2cc118c1, made 13 more, and a test of the hook at cf1a624b made two.
+Other models then tested the first fixes, at commit 22f61117. They made nine more finds, of which the fixes had caused eight. Tests of the fixes to joining, `install`, `estimate` and the marks, at 2cc118c1, made 13 more, and a test of the hook at cf1a624b made three. One more was in [a fix that was not merged](bugs/far-leader-reelected-keeps-office.md).
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
 | Find | Entry |

@@ -481,6 +481,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [One hung disk froze a whole DataNode](hung-disk-freezes-datanode.md)
 - [A lapse left a client only part of its timeout](lapse-spends-clients-timeout.md)
 - [A dropped partition closes a shared connection](missing-partition-closes-connection.md)
+- [One harmless miss disarms the retry after an outage](one-miss-disarms-outage-retry.md)
 - [An outage fails cached partitions that are fetched to disk](outage-fails-partitions-fetched-to-disk.md)
 - [A disk that was away for 2 s aborted a job](passing-error-taken-for-deletion.md)
 - [Refused knocks flooded a server's standard error](refused-knocks-flood-the-log.md)
@@ -517,6 +518,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [One job's logs filled the agent's heap](log-lines-kill-agent.md)
 - [With no jar, a restarted agent forgot departed executors](no-jar-forgets-departed-executors.md)
 - [A remounted disk stayed unmanaged](remounted-disk-stays-unmanaged.md)
+- [Tests failed on an agent's first status under load](test-asks-a-cold-agent.md)
 - [One empty partition left a Tez output unmanaged](tez-empty-partition-unmanaged.md)
 - [A trial left other applications' requests held](trial-leaves-holds.md)
 - [Fetches stayed unmanaged while all reports were clean](unmanaged-fetches-go-unreported.md)
@@ -527,6 +529,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 
 - [A busy thread kept a dead path's mark](busy-thread-keeps-dead-mark.md)
 - [With classes, a lone job got 3% of a busy link](classes-leave-lone-job-three-percent.md)
+- [A killed server's sockets keep their marks](killed-server-keeps-marks.md)
 - [A path's mark starved fetches, or everything else on the host](path-mark-fails-fetches.md)
 - [Placement in a storm is hardly better than hashing](storm-placement-like-hashing.md)
 - [The new marks missed their spines under the old rules](upgrade-halves-the-spines.md)
@@ -534,9 +537,12 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 ### Controllers and relays
 
 - [A cloned machine spoke as its original, and cancelled its transfers](clone-takes-originals-place.md)
+- [A distant leader that was elected again kept office](far-leader-reelected-keeps-office.md)
 - [The leader of 40 hosts passes 1 GB](forty-hosts-pass-a-gigabyte.md)
 - [A full ledger sends office round, and keeps a dead host's transfers](full-ledger-keeps-dead-host.md)
 - [Futile handovers delay a needed one](futile-handovers-delay-real-one.md)
+- [A forgotten host that is renumbered drops its transfers](renumbered-host-drops-transfers.md)
+- [With a topology file, a restarted agent cannot show a loss](restarted-agent-shows-no-loss.md)
 - [A restore that forgot one host restarted every other agent](restore-restarts-every-agent.md)
 - [Agents take a silent relay for its own standby](returned-host-hides-standby-relay.md)
 - [A restored leader called its ledger complete without a host that it had forgotten](roll-call-misses-forgotten-host.md)
@@ -547,11 +553,13 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 ### Joining and access
 
 - [Ten seconds of a wrong clock locked nodes out for 39 days](clock-jump-locks-nodes-out.md)
+- [A token of Helm or of 0.3.0 can outlast a voiding](dated-token-outlasts-voiding.md)
 - [A full disk at a host's first start kept it out for good](first-start-on-full-disk-is-final.md)
 - [A host with a full disk heeded no shut-out](full-state-ignores-shut-outs.md)
 - [A host that had returned to its rack could not be named](host-back-in-rack-is-unreachable.md)
 - [A host that was off during another's shut-out does not rejoin after a lost log](host-off-at-shut-out-never-rejoins.md)
 - [Letting a name in revived its leaked key](let-in-revives-leaked-key.md)
+- [A shut-out key works for a while after the log is lost](lost-log-admits-shut-out-key.md)
 - [A token that was made after a voiding was void](new-token-is-void.md)
 - [A leader of 0.3.0 refuses new tokens for a day](new-token-void-under-old-leader.md)
 - [An original waits for a copy that has left](original-waits-for-departed-clone.md)
@@ -575,6 +583,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A host that had left made observed nights count as managed](dead-host-makes-night-managed.md)
 - [`estimate` left out stages in silence, and gave the opposite verdict](estimate-drops-failed-stage.md)
 - [`estimate` counted days of work after `--until`](estimate-ignores-until.md)
+- [`estimate` took killed tasks for idle ones](estimate-takes-killed-tasks-for-idle.md)
 - [`explain` said that cached blocks had been read ahead](explain-claims-unread-read-ahead.md)
 - [`explain` and `night` counted a job's computing as fetching](explain-counts-gap-as-fetching.md)
 - [`explain` did not say that an agent had been away for a few seconds](explain-hides-short-restart.md)
@@ -591,9 +600,11 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Jobs with a step's number and a counter in their names were never learnt](numbered-steps-never-learnt.md)
 - [The lab's report blamed the wrong link or disk](pages-name-wrong-causes.md)
 - [A further run of a job that had met its deadline was at risk](rerun-after-deadline-is-at-risk.md)
+- [Runs that share an application id are added together](reused-id-merges-runs.md)
 - [`night` gave a range of time saved that its own nights contradicted](saving-contradicts-the-clock.md)
 - [A step's number before a month's name was taken for a day](step-before-month-never-learnt.md)
 - [A shuffle's story named every host but the slow one](story-leaves-out-slow-receiver.md)
+- [A trickle of fetches reverses the verdict](verdict-diluted-by-a-trickle.md)
 
 ### Installing and operating
 
@@ -605,10 +616,13 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`doctor` approved options that never reach the shuffle server](doctor-passes-options-that-reach-no-server.md)
 - [A second `install` deleted the agent's right to read tables](install-again-drops-rights.md)
 - [`install` took a cut copy, and Spark's worker no longer started](install-keeps-cut-copy.md)
+- [A changed `hook` never reached the worker's option](install-keeps-old-hook-directory.md)
 - [A shuffle service that ran apart lost its hook at its next start](install-misses-separate-service.md)
 - [`install` over a trial overwrote its key before it failed](install-over-trial-destroys-it.md)
 - [`install` of three controllers over a trial left no leader, in silence](install-over-trial-passes.md)
+- [`install` took an empty `jvm.options`](install-passes-cut-options.md)
 - [`install` said that it had started nodes that could not reach Java](install-passes-roots-java.md)
+- [`install` made the cluster's keys readable by all](install-publishes-keys.md)
 - [A controller that started before its address ended for good](late-address-ends-controller.md)
 - [`replica replace` blames a sound replica](replace-blames-sound-replica.md)
 - [A warning from `ip` or `tc` stopped the reporter](reporter-parses-warnings.md)
