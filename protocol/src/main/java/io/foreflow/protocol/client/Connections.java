@@ -20,6 +20,7 @@ import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -166,17 +167,20 @@ final class Connections implements ControllerLinks {
         controllers.forEach(ControllerConnection::flush);
     }
 
-    /** When no controller at all is heard, the relay is likelier to be at fault than they are. */
+    /** When no controller is heard through the session's relay, that is likelier to be at fault than they are. */
     private void watchRelay(Receiver receiver) {
-        boolean heard = !isRelayed(receiver.status().controller());
+        int leader = receiver.status().controller();
+        Optional<Address> relay =
+                leader < 0 ? Optional.empty() : controllers.get(leader).relay();
+        boolean heard = relay.isEmpty();
         for (ControllerConnection controller : controllers) {
-            heard |= controller.takeHeard();
+            heard |= controller.takeHeard() && controller.relay().equals(relay);
         }
         silentTicks = heard ? 0 : silentTicks + 1;
         if (silentTicks == SILENT_TICKS_BEFORE_PROBES) {
             receiver.hastenProbes(System.nanoTime());
         } else if (silentTicks == SILENT_TICKS_BEFORE_DETOUR) {
-            controllers.forEach(ControllerConnection::tryStandby);
+            controllers.stream().filter(each -> each.relay().equals(relay)).forEach(ControllerConnection::tryStandby);
         }
     }
 

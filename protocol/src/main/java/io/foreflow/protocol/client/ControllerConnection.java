@@ -97,6 +97,11 @@ final class ControllerConnection {
         return current != null && current.link != null;
     }
 
+    /** The relay that carries it now. */
+    Optional<Address> relay() {
+        return current == null ? Optional.empty() : current.relay;
+    }
+
     /** Holds the message until {@link #flush}, or drops it if there is no connection. */
     void send(ToController message) {
         if (current != null) {
@@ -117,7 +122,15 @@ final class ControllerConnection {
     void relaysChanged(List<Address> next) {
         if (!next.equals(relays)) {
             relays = next;
-            routes = new Routes(next.size());
+            // The relay in use may have another place now, and the standby is the one after it.
+            int inUse = Stream.of(current, dialling)
+                    .filter(Objects::nonNull)
+                    .flatMap(attempt -> attempt.relay.stream())
+                    .filter(next::contains)
+                    .mapToInt(next::indexOf)
+                    .findFirst()
+                    .orElse(0);
+            routes = new Routes(next.size(), inUse);
             returnMillis = 0;
             Stream.of(dialling, current)
                     .filter(Objects::nonNull)

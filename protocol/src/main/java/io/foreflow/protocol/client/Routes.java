@@ -12,7 +12,12 @@ public final class Routes {
     private int failures;
 
     public Routes(int relays) {
+        this(relays, 0);
+    }
+
+    Routes(int relays, int firstRelay) {
         this.relays = relays;
+        this.firstRelay = firstRelay;
     }
 
     /** The relay to try now, or empty to go straight to the controller. */

@@ -51,12 +51,15 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Agents behind real relays, with mutual TLS, on loopback. */
@@ -69,11 +72,18 @@ class RelayTest {
     private final MeterRegistry meters = new SimpleMeterRegistry();
     private final ControllerServer server =
             new ControllerServer(Fixtures.TOPOLOGY, Fixtures::planner, 1_000_000, History.NONE, meters);
+    private final List<Address> followers = new CopyOnWriteArrayList<>();
     private Address controller;
 
     @BeforeEach
     void lead() throws IOException {
-        server.start(new MemoryLog(server.controller(), Runnable::run), Throwable::printStackTrace);
+        MemoryLog log = new MemoryLog(server.controller(), Runnable::run) {
+            @Override
+            public int replicaCount() {
+                return 1 + followers.size();
+            }
+        };
+        server.start(log, Throwable::printStackTrace);
         server.controller().startLeading(1);
         controller = addressOf(server.listen(networkOf("controller0"), Address.loopback(0)));
     }
@@ -161,6 +171,46 @@ class RelayTest {
         RecordedGuidance heard = new RecordedGuidance();
         awaitRelayed(agent(0, heard, first.address(), relayTo(controller).address()));
 
+        assertPauseCostsUnderASecond(paused, heard);
+    }
+
+    @Test
+    @Tag("timed")
+    void aSilentRelayCostsUnderASecondAfterItHasChangedPlacesInTheList() throws IOException {
+        EventLoop paused = relayLoops.next();
+        Address inUse = new RackRelay(paused, Address.loopback(0), List.of(controller)).address();
+        RecordedGuidance heard = new RecordedGuidance();
+        AgentClient client = agent(0, heard, inUse);
+        awaitRelayed(client);
+        List<Address> relays = List.of(relayTo(controller).address(), inUse);
+        loops.submit(() -> client.relaysChanged(relays)).syncUninterruptibly();
+
+        assertPauseCostsUnderASecond(paused, heard);
+    }
+
+    /** The first relay knows no follower, so the standby carries that connection. It answers a probe once a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 500, 800})
+    @Tag("timed")
+    void aSilentRelayCostsUnderASecondWhileAFollowerIsHeardThroughTheOther(int afterMillis) throws IOException {
+        try (ControllerServer follower = new ControllerServer(
+                Fixtures.TOPOLOGY, Fixtures::planner, 100, History.NONE, new SimpleMeterRegistry())) {
+            follower.start(new MemoryLog(follower.controller(), Runnable::run), Throwable::printStackTrace);
+            followers.add(addressOf(follower.listen(networkOf("controller1"), Address.loopback(0))));
+            server.controller().startLeading(2);
+            patiently().until(() -> server.controller().leadership().term() == 2);
+            EventLoop paused = relayLoops.next();
+            RackRelay first = new RackRelay(paused, Address.loopback(0), List.of(controller));
+            RackRelay standby = new RackRelay(relayLoops.next(), Address.loopback(0), controllers());
+            RecordedGuidance heard = new RecordedGuidance();
+            awaitRelayed(agent(0, heard, first.address(), standby.address()));
+            patiently().during(Duration.ofMillis(afterMillis)).until(heard::isPlacing);
+
+            assertPauseCostsUnderASecond(paused, heard);
+        }
+    }
+
+    private static void assertPauseCostsUnderASecond(EventLoop paused, RecordedGuidance heard) {
         Semaphore resume = new Semaphore(0);
         long pausedNanos = System.nanoTime();
         paused.execute(resume::acquireUninterruptibly);
@@ -428,11 +478,15 @@ class RelayTest {
     }
 
     private AgentClient agent(int host, Guidance guidance, Address... relays) throws IOException {
-        ControllerAccess access = ControllerAccess.of(networkOf("agent" + host), List.of(controller), Fixtures.TOPOLOGY)
+        ControllerAccess access = ControllerAccess.of(networkOf("agent" + host), controllers(), Fixtures.TOPOLOGY)
                 .from(Fixtures.TOPOLOGY.hosts().get(host), List.of(relays));
         AgentClient client = new AgentClient(loops.next(), access, host, History.NONE, new SimpleMeterRegistry());
         client.start(guidance);
         return client;
+    }
+
+    private List<Address> controllers() {
+        return Stream.concat(Stream.of(controller), followers.stream()).toList();
     }
 
     private static Address addressOf(Channel listening) {
