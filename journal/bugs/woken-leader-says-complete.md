@@ -1,11 +1,13 @@
-# A woken leader calls its ledger complete
+# A woken leader called its ledger complete
 
 **Found by** a model that tested the core.
 
-**How it showed.** A paused and deposed leader answered `ledger: complete`, and lacked 1,000 acknowledged transfers. A second later it was right.
+**How it showed.** A paused and deposed leader answered `ledger: complete`, and lacked 1,000 acknowledged transfers.
 
-**Cause.** The status repeats the roll call of the last cycle before the pause.
+**Cause.** The status repeated the roll call of the last cycle before the pause.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** A leader asks its quorum before it says `complete`. Going by the clock, as `ready` does, would miss a pause of under two election timeouts.
 
-**Test.** None yet.
+**Cost.** Each reading of a leader's status, or of a gauge made from it, waits for a round trip to a follower, for at most 500 ms.
+
+**Test.** `ControllerStatusTest`.

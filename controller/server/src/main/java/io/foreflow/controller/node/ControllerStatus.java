@@ -12,6 +12,7 @@ import java.lang.management.MemoryUsage;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,8 @@ public record ControllerStatus(
         long certificateExpiry,
         List<SourceFailure> failingJobSources) {
 
+    private static final long QUORUM_WAIT_MILLIS = 500;
+
     static ControllerStatus of(
             int id,
             Controller controller,
@@ -60,14 +63,14 @@ public record ControllerStatus(
             boolean warmedUp,
             long certificateExpiry,
             List<SourceFailure> failingJobSources) {
+        // Before the count of transfers, which would otherwise be from before the last of them came back.
+        Completeness completeness = confirmCompleteness(controller, log);
         ReplicaStatus replica = log.status();
         Controller.Leadership leadership = controller.leadership();
         Integer leader = replica.leader().stream().boxed().findFirst().orElse(null);
         boolean serving = !controller.isStalled()
                 && replica.caughtUp()
                 && (replica.role() != ReplicaStatus.Role.LEADER || leadership.active());
-        // Before the count of transfers, which would otherwise be from before the last of them came back.
-        Completeness completeness = controller.completeness();
         return new ControllerStatus(
                 id,
                 replica.role().name().toLowerCase(Locale.ROOT),
@@ -90,6 +93,21 @@ public record ControllerStatus(
                 replica.unreachable(),
                 certificateExpiry,
                 failingJobSources);
+    }
+
+    /** A leader may have been deposed a moment ago, so it asks its quorum before it says that nothing is missing. */
+    private static Completeness confirmCompleteness(Controller controller, ReplicatedLog log) {
+        long term = controller.leadership().term();
+        Completeness remembered = controller.completeness();
+        if (remembered != Completeness.COMPLETE) {
+            return remembered;
+        }
+        boolean leads = log.status().caughtUp()
+                && log.confirmLeadership(term)
+                        .handle((confirmed, failure) -> failure == null)
+                        .completeOnTimeout(false, QUORUM_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                        .join();
+        return leads ? remembered : Completeness.UNCONFIRMED;
     }
 
     public boolean leads() {
