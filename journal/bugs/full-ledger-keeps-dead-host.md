@@ -1,11 +1,13 @@
-# A full ledger sends office round, and keeps a dead host's transfers
+# A full ledger sent office round, and kept a dead host's transfers
 
 **Found by** a model that tested the core.
 
-**How it showed.** At `transfers_max` there were ten elections in five minutes. A dead host's transfers stayed for 420 s, and no agent had a lease.
+**How it showed.** At `transfers_max` there were ten elections in five minutes. Each restarted the dead host's 120 s of silence.
 
-**Cause.** An agent whose report is refused has no lease, and the leader is blamed for that. Each election restarts the dead host's 120 s.
+**Cause.** An agent whose report is refused has no lease, and the watchdog blamed the leader. Every replica has the same ledger.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** While the ledger lacks room, missing leases are not held against the leader.
 
-**Test.** None yet.
+**Cost.** With a full ledger, a leader that is too far from its agents keeps office too.
+
+**Test.** `UselessLeaderTest.officeStaysWhenTheLedgerIsFull`.

@@ -1,11 +1,13 @@
-# Slow disks send office round the replicas
+# Slow disks sent office round the replicas
 
 **Found by** a model that tested the core.
 
 **How it showed.** With syncs of 60 ms on every controller, office was handed on four times in a minute.
 
-**Cause.** By reading: slow disks excuse lapsed leases only from 80 ms, but under load leases lapse from about 50.
+**Cause.** The watchdog excused disks from 80 ms, since it counted two syncs for a report. Under load a report first waits for the entries before it.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** It counts four syncs and the way there, so disks excuse lapsing leases from 32 ms.
 
-**Test.** None yet.
+**Cost.** While syncs take 32 to 80 ms, a leader that is too far from its agents keeps office too.
+
+**Test.** `SlowDisksTest`. A protocol simulation with syncs of 30 to 78 ms and 50 reports a second from one host did not show the bug.

@@ -92,7 +92,12 @@ public final class IoShard {
     }
 
     void sweep(long nowNanos) {
-        thread.execute(() -> List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos)));
+        thread.execute(() -> {
+            if (term != null && term.admission.room.takeShortage()) {
+                watchdog.ledgerWasFull();
+            }
+            List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos));
+        });
     }
 
     // From this shard's peers.

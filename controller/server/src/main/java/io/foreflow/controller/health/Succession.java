@@ -1,13 +1,14 @@
 package io.foreflow.controller.health;
 
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
 /**
  * Decides when a leader gives up office, and to whom. It goes only to a fit replica that would do better, and a replica
- * waits twice as long each time, so that office settles when all have the same trouble. Time is counted in the
+ * waits longer each time that it meets the same trouble, so that office settles when all have it. Time is counted in the
  * watchdog's looks.
  */
 final class Succession {
@@ -24,68 +25,108 @@ final class Succession {
     /** Longer than office takes to go round five replicas at their most patient. */
     private static final int FORGET_LOOKS = 6 * PATIENCE_MAX_LOOKS;
 
+    /** A trouble has passed once this replica has led for so long without it. */
+    private static final int PASSED_LOOKS = 10 * Watchdog.LOOKS_PER_SECOND;
+
     /**
      * How the leader is doing.
      *
      * @param reached agents that it exchanges messages with
      * @param served agents that have lately held its lease
-     * @param disksSlow whether commits take too long for leases to last, whoever leads
+     * @param excused whether slow disks or a full ledger would end leases, whoever leads
      */
-    record Service(boolean stalled, int reached, int served, boolean disksSlow) {}
+    record Service(boolean stalled, int reached, int served, boolean excused) {}
 
     record Heir(int replica, int reached, String reason) {}
 
-    private record Grounds(int patienceLooks, String reason) {}
+    private enum Trouble {
+        STALLED,
+        CUT_OFF,
+        UNSERVED,
+        FEW_HOSTS
+    }
+
+    private record Grounds(Trouble trouble, int patienceLooks, String reason) {}
+
+    /** How often this replica has given up office for a trouble, and for how long it has now led without that. */
+    private static final class Spell {
+        int handovers;
+        int freeLooks;
+    }
+
+    private final Map<Trouble, Spell> spells = new EnumMap<>(Trouble.class);
 
     /** For how many looks each replica has seemed the better leader. */
     private Map<Integer, Integer> betterLooks = Map.of();
 
-    private int handovers;
     private int lastHeir = -1;
     private long looksSinceHandover;
 
     /** Takes a look as a follower. */
     void follow() {
-        look(new Service(false, 0, 0, false), Map.of());
+        age();
+        betterLooks = Map.of();
     }
 
     /** @param fitPeers how many agents each fit replica reaches */
     Optional<Heir> look(Service own, Map<Integer, Integer> fitPeers) {
-        handovers = ++looksSinceHandover > FORGET_LOOKS ? 0 : handovers;
+        age();
+        spells.values().forEach(spell -> spell.freeLooks++);
         Map<Integer, Integer> better = new HashMap<>();
         Map<Integer, Heir> due = new HashMap<>();
         fitPeers.forEach((replica, reached) -> groundsFor(own, reached).ifPresent(grounds -> {
             int looks = betterLooks.getOrDefault(replica, 0) + 1;
             better.put(replica, looks);
-            if (looks >= Math.min(PATIENCE_MAX_LOOKS, grounds.patienceLooks() << Math.min(handovers, 8))) {
+            Spell spell = spellOf(grounds.trouble());
+            spell.freeLooks = 0;
+            if (looks >= patienceLooks(grounds, spell.handovers)) {
                 due.put(replica, new Heir(replica, reached, grounds.reason()));
             }
         }));
+        spells.values().removeIf(spell -> spell.freeLooks >= PASSED_LOOKS);
         betterLooks = due.isEmpty() ? better : Map.of();
         // Among equals, not the same one twice, or office could pass between two that have the same trouble.
         Optional<Heir> heir = due.values().stream()
                 .max(Comparator.comparingInt(Heir::reached).thenComparing(each -> each.replica() != lastHeir));
         heir.ifPresent(chosen -> {
             lastHeir = chosen.replica();
-            handovers++;
+            groundsFor(own, chosen.reached()).ifPresent(grounds -> spellOf(grounds.trouble()).handovers++);
             looksSinceHandover = 0;
         });
         return heir;
     }
 
+    private void age() {
+        if (++looksSinceHandover > FORGET_LOOKS) {
+            spells.clear();
+        }
+    }
+
+    private Spell spellOf(Trouble trouble) {
+        return spells.computeIfAbsent(trouble, absent -> new Spell());
+    }
+
+    /** Nothing shows that another leader's leases would last, so that is worth only one prompt try. */
+    private static int patienceLooks(Grounds grounds, int handovers) {
+        return grounds.trouble() == Trouble.UNSERVED && handovers > 0
+                ? PATIENCE_MAX_LOOKS
+                : Math.min(PATIENCE_MAX_LOOKS, grounds.patienceLooks() << Math.min(handovers, 8));
+    }
+
     private static Optional<Grounds> groundsFor(Service own, int peerReached) {
         int gain = peerReached - own.reached();
         if (own.stalled()) {
-            return Optional.of(new Grounds(PATIENCE_LOOKS, "this replica has stalled"));
+            return Optional.of(new Grounds(Trouble.STALLED, PATIENCE_LOOKS, "this replica has stalled"));
         } else if (2 * gain >= peerReached && gain > 0) {
-            return Optional.of(new Grounds(PATIENCE_LOOKS, reaches(own, peerReached)));
-        } else if (2 * own.served() < peerReached && !own.disksSlow()) {
+            return Optional.of(new Grounds(Trouble.CUT_OFF, PATIENCE_LOOKS, reaches(own, peerReached)));
+        } else if (2 * own.served() < peerReached && !own.excused()) {
             return Optional.of(new Grounds(
+                    Trouble.UNSERVED,
                     UNSERVED_PATIENCE_LOOKS,
                     "it reaches " + peerReached + " agents, and only " + own.served() + " hold a lease"));
         } else if (gain > 0) {
             int looks = Math.min(FEW_HOSTS_PATIENCE_LOOKS, PATIENCE_LOOKS * peerReached / (2 * gain));
-            return Optional.of(new Grounds(looks, reaches(own, peerReached)));
+            return Optional.of(new Grounds(Trouble.FEW_HOSTS, looks, reaches(own, peerReached)));
         }
         return Optional.empty();
     }

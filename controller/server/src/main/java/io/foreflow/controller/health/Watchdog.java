@@ -31,8 +31,11 @@ public final class Watchdog {
 
     private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1) / LOOKS_PER_SECOND;
 
-    /** A report may wait for two syncs, and its lease ends if it is not answered in time. */
-    private static final long SYNC_ENDS_LEASES_NANOS = Protocol.LEASE_NANOS / 2;
+    /** Within a lease, a report must travel, wait up to two syncs for the entries before it, and two for its own. */
+    private static final long SYNC_ENDS_LEASES_NANOS = Protocol.LEASE_NANOS / 5;
+
+    /** From here on some report is always a lease old, and then the leader renews none. */
+    private static final long SYNC_STOPS_RENEWALS_NANOS = Protocol.LEASE_NANOS / 2;
 
     /** Two such syncs look like a log that has stalled. */
     private static final long SYNC_STALLS_LOG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -82,6 +85,7 @@ public final class Watchdog {
     private final List<Shard> shards = new CopyOnWriteArrayList<>();
     private final Succession succession = new Succession();
     private final Map<Integer, Note> notes = new HashMap<>();
+    private final AtomicBoolean ledgerFull = new AtomicBoolean();
     private long looks;
     private long nextWarningLook;
     private long lookedNanos;
@@ -102,6 +106,11 @@ public final class Watchdog {
         Progress progress = new Progress("I/O shard " + shards.size());
         shards.add(new Shard(thread, progress, new AtomicBoolean()));
         parts.add(progress);
+    }
+
+    /** The ledger has lacked room. Safe from any thread. */
+    public void ledgerWasFull() {
+        ledgerFull.set(true);
     }
 
     /** Safe from any thread. */
@@ -178,15 +187,16 @@ public final class Watchdog {
         }
     }
 
-    /** Every leader needs a majority's disks, so what they explain is not held against this one. */
+    /** Every leader needs a majority's disks and room in the same ledger, so what those explain is not held against this one. */
     private Succession.Service service(ReplicaStatus status, int reachedCount, long nowNanos) {
         long syncNanos = majoritySyncNanos(status);
+        boolean disksSlow = syncNanos >= SYNC_ENDS_LEASES_NANOS;
         Succession.Service service = new Succession.Service(
                 stalled.stream().anyMatch(part -> !waitsForDisks(part, syncNanos)),
                 reachedCount,
                 served.at(nowNanos).cardinality(),
-                syncNanos >= SYNC_ENDS_LEASES_NANOS);
-        if (service.disksSlow() && service.served() < reachedCount && looks >= nextWarningLook) {
+                ledgerFull.getAndSet(false) || disksSlow);
+        if (disksSlow && service.served() < reachedCount && looks >= nextWarningLook) {
             nextWarningLook = looks + LOOKS_BETWEEN_WARNINGS;
             LOG.warn(
                     "Commits wait {} ms for the replicas' disks, and {} of {} agents hold a lease. No other leader would do better",
@@ -209,7 +219,7 @@ public final class Watchdog {
     }
 
     private boolean waitsForDisks(String part, long syncNanos) {
-        return (part.equals(renewals.name) && syncNanos >= SYNC_ENDS_LEASES_NANOS)
+        return (part.equals(renewals.name) && syncNanos >= SYNC_STOPS_RENEWALS_NANOS)
                 || (part.equals(applying.name) && syncNanos >= SYNC_STALLS_LOG_NANOS);
     }
 

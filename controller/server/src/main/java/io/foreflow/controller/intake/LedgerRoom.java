@@ -1,5 +1,6 @@
 package io.foreflow.controller.intake;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -9,6 +10,7 @@ public final class LedgerRoom {
     private final LongSupplier entered;
     private final AtomicLong reserved = new AtomicLong();
     private final AtomicLong committed = new AtomicLong();
+    private final AtomicBoolean refused = new AtomicBoolean();
 
     public LedgerRoom(long transfersMax, LongSupplier entered) {
         this.transfersMax = transfersMax;
@@ -25,7 +27,13 @@ public final class LedgerRoom {
             return true;
         }
         release(transfers);
+        refused.set(true);
         return transfers == 0;
+    }
+
+    /** Whether it is full, or has had too little room for a report since the last call. */
+    public boolean takeShortage() {
+        return refused.getAndSet(false) || left() == 0;
     }
 
     /** For those that will never be committed. */

@@ -17,6 +17,23 @@ class SuccessionTest {
     }
 
     @Test
+    void oneTroubleDoesNotLengthenTheWaitForAnother() {
+        handoverSeconds(new Succession.Service(true, 9, 9, false), 9, 1200);
+
+        assertThat(handoverSeconds(new Succession.Service(false, 0, 0, false), 9, 2))
+                .hasSize(1);
+    }
+
+    @Test
+    void aTroubleThatHasPassedIsForgotten() {
+        handoverSeconds(new Succession.Service(true, 9, 9, false), 9, 1200);
+        handoverSeconds(new Succession.Service(false, 9, 9, false), 9, 10);
+
+        assertThat(handoverSeconds(new Succession.Service(true, 9, 9, false), 9, 2))
+                .containsExactly(2);
+    }
+
+    @Test
     void oneHostOfThousandsIsWorthAnElectionOnlyAfterAMinute() {
         assertThat(handoverSeconds(new Succession.Service(false, 2399, 2399, false), 2400, 60))
                 .containsExactly(60);

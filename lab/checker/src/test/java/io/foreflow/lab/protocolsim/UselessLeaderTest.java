@@ -161,6 +161,35 @@ class UselessLeaderTest {
     }
 
     @Test
+    void officeStaysWhenTheLedgerIsFull() {
+        begin(3, 10);
+
+        Shuffle large = Shuffle.of("large", 0);
+        world.agents.forEach(agent -> agent.observe(scheduler -> scheduler.outputWritten(
+                new ListedOutput(large, agent.id.index(), 0, 20, partition -> 10_000), world.time.now())));
+        world.time.runFor(60 * SECOND);
+
+        assertThat(world.agents).noneMatch(agent -> agent.receiver.isLeased(world.time.now()));
+        assertThat(world.promises.latestTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void givesWayAtOnceAfterHandoversThatMendedNothing() {
+        begin(3);
+        world.weather.cast(
+                new Spell((from, to) -> from instanceof AgentMachine, 0, 0, 1, 170 * MS, 180 * MS), 240 * SECOND);
+        world.time.runFor(245 * SECOND);
+        long elections = world.promises.latestTerm() - term;
+        term += elections;
+        leader = world.leader().orElseThrow();
+
+        world.weather.cast(Spell.cut((from, to) -> from instanceof AgentMachine && to == leader), TROUBLE_NANOS);
+
+        world.time.demand("another replica serves", 10 * SECOND, () -> world.allLeasedAfter(term));
+        assertThat(elections).as("each replica tried once").isLessThanOrEqualTo(3);
+    }
+
+    @Test
     void officeStaysWithOneSlowDiskOfTheTwoThatAreLeft() {
         begin(3);
         predictForAMinute();
@@ -249,8 +278,12 @@ class UselessLeaderTest {
     }
 
     private void begin(int replicas) {
+        begin(replicas, Long.MAX_VALUE);
+    }
+
+    private void begin(int replicas, long transfersMax) {
         world = new World(1, replicas);
-        world.transfersMax = Long.MAX_VALUE;
+        world.transfersMax = transfersMax;
         leader = world.startFor(5 * SECOND);
         term = leader.controller.leadership().term();
         predict();
