@@ -6,6 +6,8 @@
 
 **Cause.** The fix waited five minutes after one handover for missing leases, even one that had brought them back.
 
-**Fix.** That fix was not merged. Another should not count such a handover as futile.
+**Fix.** Each leader tells the others whether it copes. A replica that is elected after one that did forgets its handovers. Otherwise its wait only doubles.
 
-**Test.** None.
+**Cost.** A trouble that every leader has causes about 15 elections before office settles, as in 0.3.0.
+
+**Test.** `UselessLeaderTest.aDistantReplicaGivesWayAsSoonEachTimeThatItIsElected`.

@@ -6,8 +6,8 @@
 
 **Cause.** One count of handovers doubled the wait for every trouble, and good service did not reset it.
 
-**Fix.** Each trouble has its own count, which is dropped once the replica has led for 10 s without that trouble. Missing leases get one prompt try from each replica.
+**Fix.** Each trouble has its own count, which is dropped once the replica has led for 10 s without that trouble. It is also dropped [if the last leader coped](far-leader-reelected-keeps-office.md).
 
-**Cost.** A replica that gave up office for missing leases, and next leads with none again, waits five minutes. One that stalled as leader again and again, and stalls within 10 s of its next term, still has its doubled wait.
+**Cost.** None known.
 
 **Test.** `UselessLeaderTest.givesWayAtOnceAfterHandoversThatMendedNothing`, and `SuccessionTest`.

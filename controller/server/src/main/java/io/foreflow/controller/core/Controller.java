@@ -42,7 +42,7 @@ public final class Controller implements StateMachine {
     /** The longest that the leader loop and the planning thread may idle. */
     public static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A beat may cost a stamp for every host, and its relay a packet, so larger clusters leave longer gaps, of up to a round. */
     private static final long BEAT_GAP_NANOS_PER_HOST = TimeUnit.MICROSECONDS.toNanos(4);
@@ -177,6 +177,11 @@ public final class Controller implements StateMachine {
         return watchdog.isStalled();
     }
 
+    /** Whether it was elected, and may not begin while a replica runs an earlier release. Safe from any thread. */
+    public boolean awaitsUpgrade() {
+        return leadingTerm != 0 && tenure == null && watchdog.hasOlderPeer();
+    }
+
     /** Whether it has known no leader for so long that the cluster may have gone on without it. Safe from any thread. */
     public boolean isAdrift() {
         return watchdog.isAdrift();
@@ -196,9 +201,12 @@ public final class Controller implements StateMachine {
         long nowNanos = parts.clockNanos().getAsLong();
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = nowNanos;
-            shards.forEach(shard -> shard.sweep(nowNanos));
+            shards.forEach(IoShard::sweep);
         }
         if (held == null) {
+            if (awaitsUpgrade()) {
+                watchdog.awaitedUpgrade();
+            }
             leadership = Leadership.NONE;
             return ROUND_NANOS;
         }
@@ -207,6 +215,8 @@ public final class Controller implements StateMachine {
             roundNanos = nowNanos;
             watchdog.renewals.step();
             startRound(held.term(), log);
+        } else if (held.term().punctuality.lateNanos(nowNanos) >= Protocol.LEASE_NANOS) {
+            watchdog.awaitedPlanner();
         }
         leadership = leadershipOf(held);
         return beatIfDue(held.term(), nowNanos);

@@ -33,10 +33,12 @@ public final class IoShard {
     private final Runnable wakeLeader;
     private final Set<Peer> peers = new LinkedHashSet<>();
     private final AtomicBoolean beatQueued = new AtomicBoolean();
+    private final AtomicBoolean sweepQueued = new AtomicBoolean();
     private final LongSupplier clockNanos;
     private @Nullable Term term;
     private TopologyCheck topologyCheck;
     private @Nullable Beats beats;
+    private long sweptNanos;
 
     IoShard(
             Executor thread,
@@ -46,6 +48,7 @@ public final class IoShard {
             Runnable wakeLeader,
             LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
+        this.sweptNanos = clockNanos.getAsLong();
 
         this.topologyCheck = topologyCheck;
         this.thread = thread;
@@ -91,13 +94,11 @@ public final class IoShard {
         thread.execute(() -> messages.forEach(out -> out.session().peer.send(out.session(), out.message())));
     }
 
-    void sweep(long nowNanos) {
-        thread.execute(() -> {
-            if (term != null && term.admission.room.takeShortage()) {
-                watchdog.ledgerWasFull();
-            }
-            List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos));
-        });
+    /** A shard that is behind skips sweeps too, so it reads its sockets between any two. */
+    void sweep() {
+        if (!sweepQueued.getAndSet(true)) {
+            thread.execute(this::sweepPeers);
+        }
     }
 
     // From this shard's peers.
@@ -105,6 +106,11 @@ public final class IoShard {
     @Nullable
     Term term() {
         return term;
+    }
+
+    /** What has come since may still be in the sockets, and is no peer's silence. */
+    long readUntilNanos() {
+        return sweptNanos;
     }
 
     TopologyCheck topologyCheck() {
@@ -118,6 +124,16 @@ public final class IoShard {
 
     void remove(Peer peer) {
         peers.remove(peer);
+    }
+
+    private void sweepPeers() {
+        if (term != null && term.admission.room.takeShortage()) {
+            watchdog.ledgerWasFull();
+        }
+        long nowNanos = clockNanos.getAsLong();
+        List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos));
+        sweptNanos = nowNanos;
+        sweepQueued.set(false);
     }
 
     private void sendFrames() {

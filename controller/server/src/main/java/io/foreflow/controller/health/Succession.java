@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Decides when a leader gives up office, and to whom. It goes only to a fit replica that would do better, and a replica
- * waits longer each time that it meets the same trouble, so that office settles when all have it. Time is counted in the
- * watchdog's looks.
+ * Decides when a leader gives up office, and to whom. It goes only to a fit replica that would do better. A replica waits
+ * twice as long after each handover that mended nothing, so that office settles when all have the same trouble. Time is
+ * counted in the watchdog's looks.
  */
 final class Succession {
     private static final int PATIENCE_LOOKS = 2 * Watchdog.LOOKS_PER_SECOND;
@@ -61,16 +61,35 @@ final class Succession {
 
     private int lastHeir = -1;
     private long looksSinceHandover;
+    private boolean copes;
+    private boolean predecessorCoped;
 
-    /** Takes a look as a follower. */
-    void follow() {
+    /**
+     * Takes a look as a follower.
+     *
+     * @param leaderCopes what its leader says of itself, if it hears one
+     */
+    void follow(Optional<Boolean> leaderCopes) {
         age();
         betterLooks = Map.of();
+        copes = false;
+        predecessorCoped = leaderCopes.orElse(predecessorCoped);
+    }
+
+    /** Whether it leads, and no trouble has lasted for half of the least time that would cost it its office. */
+    boolean copes() {
+        return copes;
     }
 
     /** @param fitPeers how many agents each fit replica reaches */
     Optional<Heir> look(Service own, Map<Integer, Integer> fitPeers) {
         age();
+        if (predecessorCoped) {
+            // Office has come back by an accident, such as a restart, so handing it over had helped.
+            spells.clear();
+            predecessorCoped = false;
+        }
+        copes = true;
         spells.values().forEach(spell -> spell.freeLooks++);
         Map<Integer, Integer> better = new HashMap<>();
         Map<Integer, Heir> due = new HashMap<>();
@@ -79,7 +98,8 @@ final class Succession {
             better.put(replica, looks);
             Spell spell = spellOf(grounds.trouble());
             spell.freeLooks = 0;
-            if (looks >= patienceLooks(grounds, spell.handovers)) {
+            copes &= 2 * looks < grounds.patienceLooks();
+            if (looks >= Math.min(PATIENCE_MAX_LOOKS, grounds.patienceLooks() << Math.min(spell.handovers, 8))) {
                 due.put(replica, new Heir(replica, reached, grounds.reason()));
             }
         }));
@@ -104,13 +124,6 @@ final class Succession {
 
     private Spell spellOf(Trouble trouble) {
         return spells.computeIfAbsent(trouble, absent -> new Spell());
-    }
-
-    /** Nothing shows that another leader's leases would last, so that is worth only one prompt try. */
-    private static int patienceLooks(Grounds grounds, int handovers) {
-        return grounds.trouble() == Trouble.UNSERVED && handovers > 0
-                ? PATIENCE_MAX_LOOKS
-                : Math.min(PATIENCE_MAX_LOOKS, grounds.patienceLooks() << Math.min(handovers, 8));
     }
 
     private static Optional<Grounds> groundsFor(Service own, int peerReached) {

@@ -47,7 +47,14 @@ public final class Watchdog {
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
-    private record Note(int level, boolean fit, boolean running, BitSet reached, OptionalLong syncNanos, long look) {}
+    private record Note(
+            int level,
+            boolean fit,
+            boolean running,
+            boolean copes,
+            BitSet reached,
+            OptionalLong syncNanos,
+            long look) {}
 
     private record Shard(Executor thread, Progress progress, AtomicBoolean asked) {
         /** It runs only when it has work, so it is given some. */
@@ -74,6 +81,9 @@ public final class Watchdog {
     /** Agents that hold this replica's lease. */
     public final RecentHosts served = new RecentHosts();
 
+    /** Agents that this replica's answers reach too late for a lease. */
+    public final RecentHosts distant = new RecentHosts();
+
     public final TermAudit termAudit = new TermAudit();
 
     /** 0 until its first look. */
@@ -85,7 +95,8 @@ public final class Watchdog {
     private final List<Shard> shards = new CopyOnWriteArrayList<>();
     private final Succession succession = new Succession();
     private final Map<Integer, Note> notes = new HashMap<>();
-    private final AtomicBoolean ledgerFull = new AtomicBoolean();
+    private final AtomicBoolean hindered = new AtomicBoolean();
+    private final AtomicBoolean plannerLate = new AtomicBoolean();
     private long looks;
     private long nextWarningLook;
     private long lookedNanos;
@@ -93,6 +104,7 @@ public final class Watchdog {
     private long ledLook;
     private long olderPeerLook;
     private volatile boolean peersUpgraded;
+    private volatile boolean metOlderPeer;
     private volatile boolean adrift;
     private volatile List<String> stalled = List.of();
     private volatile BitSet reachedByAny = new BitSet();
@@ -108,9 +120,24 @@ public final class Watchdog {
         parts.add(progress);
     }
 
-    /** The ledger has lacked room. Safe from any thread. */
+    /** The ledger has lacked room, as it would under any leader. Safe from any thread. */
     public void ledgerWasFull() {
-        ledgerFull.set(true);
+        hindered.set(true);
+    }
+
+    /** No leader may renew a lease until the other replicas are upgraded. Safe from any thread. */
+    public void awaitedUpgrade() {
+        hindered.set(true);
+        renewals.step();
+    }
+
+    /**
+     * Renewals wait for a planner that is behind. While it works, that is no stall: an heir would have the same load, and
+     * every agent's join as well. Safe from any thread.
+     */
+    public void awaitedPlanner() {
+        plannerLate.set(true);
+        renewals.step();
     }
 
     /** Safe from any thread. */
@@ -126,6 +153,11 @@ public final class Watchdog {
     /** Whether the other replicas have been found to read the newest feature level. Safe from any thread. */
     public boolean arePeersUpgraded() {
         return peersUpgraded;
+    }
+
+    /** Whether it waits for a replica that it has found to run an earlier release. Safe from any thread. */
+    public boolean hasOlderPeer() {
+        return metOlderPeer && !peersUpgraded;
     }
 
     /** Whether any replica has lately been in touch with the host's agent. Safe from any thread. */
@@ -149,7 +181,8 @@ public final class Watchdog {
         compareNotes(log, status, own);
         compareLevels(status);
         if (status.role() != ReplicaStatus.Role.LEADER) {
-            succession.follow();
+            succession.follow(
+                    status.leader().stream().boxed().findFirst().map(notes::get).map(Note::copes));
             return;
         }
         // No follower can keep up with a log that has stopped, whether or not it would lead well.
@@ -179,6 +212,7 @@ public final class Watchdog {
         }
         olderPeerLook = looks;
         peersUpgraded = false;
+        metOlderPeer = true;
         if (status.role() == ReplicaStatus.Role.LEADER && looks >= nextWarningLook) {
             nextWarningLook = looks + LOOKS_BETWEEN_WARNINGS;
             LOG.warn(
@@ -187,16 +221,19 @@ public final class Watchdog {
         }
     }
 
-    /** Every leader needs a majority's disks and room in the same ledger, so what those explain is not held against this one. */
+    /** What would hinder every leader is not held against this one, unless it is seen to be at fault too. */
     private Succession.Service service(ReplicaStatus status, int reachedCount, long nowNanos) {
         long syncNanos = majoritySyncNanos(status);
         boolean disksSlow = syncNanos >= SYNC_ENDS_LEASES_NANOS;
+        boolean allHindered = hindered.getAndSet(false) || disksSlow;
+        boolean atFault =
+                plannerLate.getAndSet(false) || 2 * distant.at(nowNanos).cardinality() > reachedCount;
         Succession.Service service = new Succession.Service(
                 stalled.stream().anyMatch(part -> !waitsForDisks(part, syncNanos)),
                 reachedCount,
                 served.at(nowNanos).cardinality(),
-                ledgerFull.getAndSet(false) || disksSlow);
-        if (disksSlow && service.served() < reachedCount && looks >= nextWarningLook) {
+                allHindered && !atFault);
+        if (disksSlow && !atFault && service.served() < reachedCount && looks >= nextWarningLook) {
             nextWarningLook = looks + LOOKS_BETWEEN_WARNINGS;
             LOG.warn(
                     "Commits wait {} ms for the replicas' disks, and {} of {} agents hold a lease. No other leader would do better",
@@ -254,6 +291,7 @@ public final class Watchdog {
         Fitness fitness = Fitness.newBuilder()
                 .setFit(status.caughtUp() && !isStalled())
                 .setRunning(stalled.stream().allMatch(applying.name::equals))
+                .setCopes(succession.copes())
                 .setSyncNanos(status.syncNanos())
                 .setFeatureLevel(FeatureLevel.NEWEST)
                 .setLeaderless(status.leader().isEmpty())
@@ -275,6 +313,7 @@ public final class Watchdog {
                             its.getFeatureLevel(),
                             its.getFit(),
                             its.getRunning(),
+                            its.getCopes(),
                             BitSet.valueOf(its.getReached().toByteArray()),
                             its.getLeaderless() ? OptionalLong.empty() : OptionalLong.of(its.getSyncNanos()),
                             looks));

@@ -9,6 +9,7 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.jobs.JobSetup;
 import io.foreflow.controller.jobs.JobWatch;
+import io.foreflow.controller.ledger.Completeness;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.jobs.Foresight;
@@ -105,7 +106,7 @@ public final class ControllerNode implements AutoCloseable {
         registrar.start(new RosterReplica(server.controller(), log), follow);
         jobWatch = new JobWatch(jobs, foresight, new RunLogWriter(server.controller(), log), status);
         registerGauges();
-        status.health(Runnable::run, () -> status().ready())
+        status.health(Runnable::run, () -> glance().ready())
                 .json("/api/status", Runnable::run, this::status)
                 .listen(config.status(), network, config.adminToken());
         // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
@@ -115,9 +116,9 @@ public final class ControllerNode implements AutoCloseable {
                 .info("controller{} takes agents and switches on {}", id, config.listen());
     }
 
+    /** A leader's may wait for its quorum. */
     public ControllerStatus status() {
-        return ControllerStatus.of(
-                id, server.controller(), log, warmedUp, network.certificateExpiry(), jobWatch.failures());
+        return statusGiven(confirmCompleteness());
     }
 
     /** Completes with whatever has stopped this replica for good, such as a full disk. */
@@ -134,6 +135,20 @@ public final class ControllerNode implements AutoCloseable {
         watch.close();
         log.close();
         server.close();
+    }
+
+    /** It never waits, and so says nothing to rely on about the ledger's being complete. */
+    private ControllerStatus glance() {
+        return statusGiven(server.controller().completeness());
+    }
+
+    private Completeness confirmCompleteness() {
+        return ControllerStatus.confirmCompleteness(server.controller(), log);
+    }
+
+    private ControllerStatus statusGiven(Completeness completeness) {
+        return ControllerStatus.of(
+                id, server.controller(), log, completeness, warmedUp, network.certificateExpiry(), jobWatch.failures());
     }
 
     private Planner newPlanner(ControllerConfig config, Topology topology) {
@@ -153,7 +168,7 @@ public final class ControllerNode implements AutoCloseable {
         gauge(
                 "ledger.complete",
                 "1 while it leads, and every agent has confirmed its ledger or been given up",
-                now -> now.ledger().equals("complete") ? 1 : 0);
+                now -> confirmCompleteness() == Completeness.COMPLETE ? 1 : 0);
         gauge(
                 "ledger.recovering",
                 "1 from when an agent shows that the ledger has gone back until it is complete again",
@@ -167,7 +182,7 @@ public final class ControllerNode implements AutoCloseable {
     }
 
     private void gauge(String name, String description, ToDoubleFunction<ControllerStatus> value) {
-        Gauge.builder("foreflow.controller." + name, () -> value.applyAsDouble(status()))
+        Gauge.builder("foreflow.controller." + name, () -> value.applyAsDouble(glance()))
                 .description(description)
                 .register(status.metrics());
     }

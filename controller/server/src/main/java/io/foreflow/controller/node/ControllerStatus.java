@@ -56,21 +56,21 @@ public record ControllerStatus(
 
     private static final long QUORUM_WAIT_MILLIS = 500;
 
+    /** @param completeness found before this call, so that the count of transfers includes the last that came back */
     static ControllerStatus of(
             int id,
             Controller controller,
             ReplicatedLog log,
+            Completeness completeness,
             boolean warmedUp,
             long certificateExpiry,
             List<SourceFailure> failingJobSources) {
-        // Before the count of transfers, which would otherwise be from before the last of them came back.
-        Completeness completeness = confirmCompleteness(controller, log);
         ReplicaStatus replica = log.status();
         Controller.Leadership leadership = controller.leadership();
         Integer leader = replica.leader().stream().boxed().findFirst().orElse(null);
         boolean serving = !controller.isStalled()
                 && replica.caughtUp()
-                && (replica.role() != ReplicaStatus.Role.LEADER || leadership.active());
+                && (replica.role() != ReplicaStatus.Role.LEADER || leadership.active() || controller.awaitsUpgrade());
         return new ControllerStatus(
                 id,
                 replica.role().name().toLowerCase(Locale.ROOT),
@@ -96,7 +96,7 @@ public record ControllerStatus(
     }
 
     /** A leader may have been deposed a moment ago, so it asks its quorum before it says that nothing is missing. */
-    private static Completeness confirmCompleteness(Controller controller, ReplicatedLog log) {
+    static Completeness confirmCompleteness(Controller controller, ReplicatedLog log) {
         long term = controller.leadership().term();
         Completeness remembered = controller.completeness();
         if (remembered != Completeness.COMPLETE) {

@@ -62,7 +62,14 @@ class ControllerStatusTest {
                 return confirmation;
             }
         };
-        return ControllerStatus.of(0, server.controller(), log, true, 0, List.of())
+        return ControllerStatus.of(
+                        0,
+                        server.controller(),
+                        log,
+                        ControllerStatus.confirmCompleteness(server.controller(), log),
+                        true,
+                        0,
+                        List.of())
                 .ledger();
     }
 }

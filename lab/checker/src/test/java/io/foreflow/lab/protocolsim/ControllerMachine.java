@@ -249,6 +249,11 @@ final class ControllerMachine extends Node {
         }
     }
 
+    long countSessionsBegun() {
+        return (long)
+                meters.get("foreflow.controller.sessions.resumed").counter().count();
+    }
+
     private void lead() {
         long restNanos = controller.runLeader(log);
         if (restNanos < Controller.ROUND_NANOS && !wakeScheduled) {

@@ -41,6 +41,16 @@ class UpgradeTest {
     }
 
     @Test
+    void meanwhileOfficeStaysAndTheLeaderIsHealthy() {
+        long term = world.promises.latestTerm();
+
+        world.time.runFor(90 * SECOND);
+
+        assertThat(world.promises.latestTerm()).isEqualTo(term);
+        assertThat(world.controllers).noneMatch(each -> each.controller.isStalled());
+    }
+
+    @Test
     void itIsNotAwaitedForLongOnceItIsGone() {
         older.kill(true);
 

@@ -179,14 +179,49 @@ class UselessLeaderTest {
         world.weather.cast(
                 new Spell((from, to) -> from instanceof AgentMachine, 0, 0, 1, 170 * MS, 180 * MS), 240 * SECOND);
         world.time.runFor(245 * SECOND);
-        long elections = world.promises.latestTerm() - term;
-        term += elections;
+        term = world.promises.latestTerm();
         leader = world.leader().orElseThrow();
 
         world.weather.cast(Spell.cut((from, to) -> from instanceof AgentMachine && to == leader), TROUBLE_NANOS);
 
         world.time.demand("another replica serves", 10 * SECOND, () -> world.allLeasedAfter(term));
-        assertThat(elections).as("each replica tried once").isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void aDistantReplicaGivesWayAsSoonEachTimeThatItIsElected() {
+        begin(3);
+        moveLeaderFarFromAgents();
+
+        for (int election = 0; election < 5; election++) {
+            world.time.demand("another replica serves", 15 * SECOND, () -> world.allLeasedAfter(term));
+            world.time.runFor(SECOND);
+            term = world.promises.latestTerm();
+            world.leader().orElseThrow().replica.resign(term, leader.id.index());
+            world.time.demand("it leads again", 2 * SECOND, leader::leads);
+        }
+    }
+
+    @Test
+    void officeStaysWhileAPlannerWorksOffSecondsOfBacklog() {
+        begin(3);
+
+        leader.planSlowly(8 * SECOND);
+        world.time.runFor(20 * SECOND);
+
+        assertThat(world.promises.latestTerm()).isEqualTo(term);
+        assertThat(isPlacing(term - 1)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void givesWayWhenItsPlannerNeverCatchesUp(long syncMillis) {
+        begin(3);
+        predictForAMinute();
+        world.controllers.forEach(each -> each.disk.slownessNanos = syncMillis * MS);
+
+        leader.planSlowly(TROUBLE_NANOS);
+
+        world.time.demand("another replica leads", 15 * SECOND, () -> world.promises.latestTerm() > term);
     }
 
     @Test
@@ -288,6 +323,12 @@ class UselessLeaderTest {
         term = leader.controller.leadership().term();
         predict();
         world.time.demand("placement begins", SECOND, () -> isPlacing(term - 1));
+    }
+
+    private void moveLeaderFarFromAgents() {
+        world.weather.cast(
+                new Spell((from, to) -> from instanceof AgentMachine && to == leader, 0, 0, 1, 200 * MS, 201 * MS),
+                2 * TROUBLE_NANOS);
     }
 
     private void beginOnASlowLink(int replicas, long bytesPerSecond) {
