@@ -1,6 +1,9 @@
 package io.foreflow.agent.admin;
 
+import static io.foreflow.agent.measure.Observation.NOTABLE_SHARE;
+
 import io.foreflow.agent.measure.Observation.Summary;
+import io.foreflow.agent.measure.Observation.Waited;
 import io.foreflow.common.settings.Size;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +17,9 @@ import java.util.function.ToLongFunction;
 final class Verdict {
     /** Less is a trial run of the set-up, and says nothing of the disks. */
     private static final long ENOUGH_BYTES = 100_000_000;
-    /** Under this share of the time or the bytes, a thing is not worth a new service. */
-    private static final double NOTABLE_SHARE = 0.1;
+    /** Shuffles that waited this long in all matter, however many bytes others fetched. */
+    private static final double LONG_WAIT_S = 600;
+
     /** Reads of under this share of the fetched bytes may take long behind writes, but are not the shuffle's. */
     private static final double STRAY_READS_SHARE = 0.01;
     /** About what a hard disk gives when it never seeks, which is all that Foreflow can get from one. */
@@ -46,12 +50,30 @@ final class Verdict {
         }
     }
 
-    private record Host(String name, Summary seen) {
+    /** {@code seen} is of one shuffle if that is named, and otherwise the same as {@code whole}. */
+    private record Host(String name, Summary whole, Summary seen, Optional<String> shuffle) {
+        static Host of(String name, Summary whole) {
+            return new Host(name, whole, whole, Optional.empty());
+        }
+
+        /** A day of a stream's quick fetches must not hide that the night's batch waits. */
+        Host atItsStrongest() {
+            Waited waited = whole.waited();
+            if (waited == null
+                    || ((double) waited.fetchedBytes() < NOTABLE_SHARE * (double) whole.fetchedBytes()
+                            && waited.diskWaitS() < LONG_WAIT_S)
+                    || whole.foundCached()) {
+                return this;
+            }
+            Host byShuffle = new Host(name, whole, waited.longest(), Optional.of(waited.longestName()));
+            return byShuffle.finding().compareTo(finding()) > 0 ? byShuffle : this;
+        }
+
         Finding finding() {
             double readShare = (double) seen.readBytes() / (double) seen.fetchedBytes();
             if (readShare < STRAY_READS_SHARE || seen.foundCached()) {
                 return Finding.IN_MEMORY;
-            } else if (seen.diskWaitS() < NOTABLE_SHARE * seen.inUseS()) {
+            } else if (!seen.waitedNotably()) {
                 return Finding.NO_WAIT;
             } else if (seen.diskBytesPerSecond() >= SEQUENTIAL_BYTES_PER_SECOND) {
                 return seen.bytesPerRead() < SHORT_READ_BYTES && seen.secondsPerRead() > SLOW_READ_S
@@ -69,7 +91,7 @@ final class Verdict {
     /** The last sentence is the verdict. */
     static List<String> of(Map<String, Summary> byHost) {
         List<Host> hosts = byHost.entrySet().stream()
-                .map(host -> new Host(host.getKey(), host.getValue()))
+                .map(host -> Host.of(host.getKey(), host.getValue()))
                 .toList();
         List<String> sentences = new ArrayList<>();
         sentences.add(hosts.size() + " agent(s) observed " + size(sum(hosts, Summary::fetchedBytes))
@@ -110,7 +132,7 @@ final class Verdict {
                     Locale.ROOT,
                     "If that host set the pace, ordering its reads could save at most %.1f s, and less if reducers computed"
                             + " while they waited.",
-                    worst.seen.diskWaitS()));
+                    worst.whole.diskWaitS()));
         }
         sentences.add("Verdict: " + worst.finding().advice);
         return sentences;
@@ -121,6 +143,7 @@ final class Verdict {
         double meanBytes = (double) sum(hosts, Summary::fetchedBytes) / hosts.size();
         return hosts.stream()
                 .filter(host -> (double) host.seen.fetchedBytes() >= NOTABLE_SHARE * meanBytes)
+                .map(Host::atItsStrongest)
                 .max(Comparator.comparing(Host::finding).thenComparingDouble(host -> host.seen.diskWaitS()))
                 .orElseThrow();
     }
@@ -132,7 +155,10 @@ final class Verdict {
                         "While %s served %s, its disks read %s for all their"
                                 + " users. Fetches waited for them for at most %.1f s of the %.1f s that it was in use.",
                         host.name,
-                        size(seen.fetchedBytes()),
+                        size(seen.fetchedBytes())
+                                + host.shuffle
+                                        .map(name -> " of shuffle " + name)
+                                        .orElse(""),
                         size(seen.readBytes()),
                         seen.diskWaitS(),
                         seen.inUseS())

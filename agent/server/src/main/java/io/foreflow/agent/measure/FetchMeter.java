@@ -1,5 +1,6 @@
 package io.foreflow.agent.measure;
 
+import io.foreflow.agent.measure.Usage.Fetches;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
@@ -11,7 +12,9 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -146,6 +149,19 @@ public final class FetchMeter implements Observer {
         List<Block> taken = List.copyOf(sampled);
         sampled.clear();
         return taken;
+    }
+
+    /** What has been fetched since the last call, by shuffle. */
+    Map<String, Fetches> takeObserved() {
+        Map<String, Fetches> byShuffle = new HashMap<>();
+        for (ShuffleAccount account : accounts.values()) {
+            Fetches total = Fetches.of(account.totals);
+            if (!total.equals(account.observed)) {
+                byShuffle.putIfAbsent(account.name, total.since(account.observed));
+                account.observed = total;
+            }
+        }
+        return byShuffle;
     }
 
     void bookOpenFetches(long nowNanos) {

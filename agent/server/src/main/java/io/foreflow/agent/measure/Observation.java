@@ -1,7 +1,10 @@
 package io.foreflow.agent.measure;
 
+import io.foreflow.agent.measure.Usage.Fetches;
+import io.foreflow.agent.measure.Usage.Period;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -15,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Observation {
     public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A longer time with no fetch is taken to lie between jobs. */
-    private static final double IDLE_S = 60;
+    /** Under this share of the time or the bytes, a thing is not worth a new service. */
+    public static final double NOTABLE_SHARE = 0.1;
 
     /**
      * What {@code /api/verdict} answers. Times are the clock's, however many reducers waited at once.
@@ -33,6 +36,7 @@ public final class Observation {
      * @param foundCached whether samples showed the shuffles to be in memory before they were fetched
      * @param uncounted the directories whose reads no device counts
      * @param untimed whether some fetches were known only once they had ended, so that all reading meanwhile counts as a wait
+     * @param waited null if no shuffle did, or the agent does not tell
      */
     public record Summary(
             long fetchedBytes,
@@ -48,69 +52,41 @@ public final class Observation {
             double secondsPerRead,
             boolean foundCached,
             List<String> uncounted,
-            boolean untimed) {}
-
-    /** The running totals at the end of a period. */
-    private record Mark(
-            long nanos,
-            long fetchedBytes,
-            long unknownBytes,
-            long serverNanos,
-            long sendingNanos,
-            Devices.Reading disks) {}
-
-    /** Sums over periods of one kind. */
-    private static final class Periods {
-        double seconds;
-        double readingS;
-        double workingS;
-        double readsOwnS;
-        long reads;
-        long readBytes;
-        long writtenBytes;
-
-        /** Returns for how much of the period a disk can have been reading. */
-        double add(double periodS, List<DeviceCounts> disks) {
-            double anyReadingS = Math.min(
-                    periodS, disks.stream().mapToDouble(DeviceCounts::readingS).sum());
-            seconds += periodS;
-            readingS += anyReadingS;
-            for (DeviceCounts disk : disks) {
-                // A disk that only writes keeps no fetch waiting, however fast or slow it is.
-                if (disk.readBytes() > 0) {
-                    workingS += disk.workingS();
-                    readsOwnS += disk.readMillis() / 1e3;
-                    reads += disk.reads();
-                    readBytes += disk.readBytes();
-                    writtenBytes += disk.writtenBytes();
-                }
-            }
-            return anyReadingS;
-        }
-
-        double readingShare() {
-            return seconds == 0 ? 0 : readingS / seconds;
+            boolean untimed,
+            @Nullable Waited waited) {
+        public boolean waitedNotably() {
+            return diskWaitS >= NOTABLE_SHARE * inUseS;
         }
     }
+
+    /**
+     * The shuffles that waited for the disks for a notable share of their own time.
+     *
+     * @param diskWaitS added up, though they may have overlapped
+     * @param longest the figures of the one that waited the longest, by itself
+     */
+    public record Waited(long fetchedBytes, double diskWaitS, String longestName, Summary longest) {
+        Waited plus(Waited more) {
+            Waited longer = more.longest.diskWaitS > longest.diskWaitS ? more : this;
+            return new Waited(
+                    fetchedBytes + more.fetchedBytes, diskWaitS + more.diskWaitS, longer.longestName, longer.longest);
+        }
+    }
+
+    /** The running totals at the end of a period. */
+    private record Mark(long nanos, Fetches fetches, long unknownBytes, Devices.Reading disks) {}
 
     private final FetchMeter meter;
     private final Devices devices;
     private final CacheSample cache;
     private final LongSupplier busyNanos;
     private final LongSupplier clockNanos;
-    private final Periods fetching = new Periods();
-    private final Periods quiet = new Periods();
-
+    private final Usage all = new Usage(Usage.IDLE_S);
+    private final WaitingShuffles shuffles = new WaitingShuffles();
     private @Nullable Mark last;
     private List<String> uncounted = List.of();
-    private long fetchedBytes;
     private long unknownBytes;
     private boolean seesOnlyEnds;
-    private boolean untimed;
-    private double inUseS;
-    private double diskWaitS;
-    private double networkWaitS;
-    private double sinceFetchS = IDLE_S;
 
     public Observation(
             FetchMeter meter,
@@ -142,57 +118,22 @@ public final class Observation {
     }
 
     public Summary summary() {
-        return new Summary(
-                fetchedBytes,
-                unknownBytes,
-                inUseS,
-                diskWaitS,
-                networkWaitS,
-                fetching.readBytes,
-                (long) ((double) (fetching.readBytes + fetching.writtenBytes) / Math.max(fetching.workingS, 1e-3)),
-                fetching.readingShare(),
-                quiet.readingShare(),
-                fetching.readBytes / Math.max(1, fetching.reads),
-                fetching.readsOwnS / (double) Math.max(1, fetching.reads),
-                cache.foundCached(),
-                uncounted,
-                untimed);
+        return all.summary(
+                unknownBytes, cache.foundCached(), uncounted, shuffles.found().orElse(null));
     }
 
     void endPeriod(Devices.Reading disks) {
         long nowNanos = clockNanos.getAsLong();
         meter.bookOpenFetches(nowNanos);
-        Totals totals = meter.totals;
-        Mark now = new Mark(
-                nowNanos,
-                totals.observedBytes,
-                totals.unlabelledBytes,
-                totals.waitNanos[Wait.READING.ordinal()],
-                totals.waitNanos[Wait.SENDING.ordinal()],
-                disks);
+        Mark now = new Mark(nowNanos, Fetches.of(meter.totals), meter.totals.unlabelledBytes, disks);
+        Map<String, Fetches> byShuffle = meter.takeObserved();
         if (last != null) {
-            add(last, now);
+            Period period = new Period((now.nanos - last.nanos) / 1e9, disks.since(last.disks), seesOnlyEnds);
+            unknownBytes += now.unknownBytes - last.unknownBytes;
+            all.add(period, now.fetches.since(last.fetches));
+            shuffles.add(period, byShuffle);
         }
         last = now;
         uncounted = disks.uncounted();
-    }
-
-    private void add(Mark from, Mark to) {
-        double periodS = (to.nanos - from.nanos) / 1e9;
-        double serverS = (to.serverNanos - from.serverNanos) / 1e9;
-        double sendingS = (to.sendingNanos - from.sendingNanos) / 1e9;
-        List<DeviceCounts> disks = to.disks.since(from.disks);
-        fetchedBytes += to.fetchedBytes - from.fetchedBytes;
-        unknownBytes += to.unknownBytes - from.unknownBytes;
-        if (to.fetchedBytes > from.fetchedBytes || serverS + sendingS > 0) {
-            inUseS += periodS + (sinceFetchS < IDLE_S ? sinceFetchS : 0);
-            sinceFetchS = 0;
-            untimed |= seesOnlyEnds;
-            diskWaitS += Math.min(seesOnlyEnds ? periodS : serverS, fetching.add(periodS, disks));
-            networkWaitS += Math.min(sendingS, periodS);
-        } else if (sinceFetchS < IDLE_S) {
-            sinceFetchS += periodS;
-            quiet.add(periodS, disks);
-        }
     }
 }

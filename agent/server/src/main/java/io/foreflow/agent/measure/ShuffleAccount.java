@@ -15,6 +15,9 @@ final class ShuffleAccount {
     /** Reducers with a fetch open, by {@link Wait}. */
     final int[] waiting = new int[Wait.values().length];
 
+    /** The totals as {@link Observation} last saw them. */
+    Usage.Fetches observed = Usage.Fetches.NONE;
+
     long writtenBytes;
     long loadedBytes;
     int outputs;

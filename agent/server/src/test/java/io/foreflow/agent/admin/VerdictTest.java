@@ -3,6 +3,7 @@ package io.foreflow.agent.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.measure.Observation.Summary;
+import io.foreflow.agent.measure.Observation.Waited;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,9 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class VerdictTest {
     private static final long MB = 1_000_000;
     private static final Summary CACHED =
-            new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, MB, 0.005, false, List.of(), false);
+            new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, MB, 0.005, false, List.of(), false, null);
     private static final Summary SEEKING =
-            new Summary(4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), false);
+            new Summary(4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), false, null);
 
     @ParameterizedTest
     @CsvSource({
@@ -43,7 +44,8 @@ class VerdictTest {
                 0.005,
                 false,
                 List.of(),
-                false);
+                false,
+                null);
 
         assertThat(Verdict.of(Map.of("a", seen))).last().asString().contains(verdict);
     }
@@ -51,7 +53,7 @@ class VerdictTest {
     @Test
     void anotherReaderThatKeepsTheDisksSlowIsNoReasonToManageACachedShuffle() {
         Summary seen =
-                new Summary(4000 * MB, 0, 100, 90, 0, 3000 * MB, 30 * MB, 1, 0, MB, 0.03, true, List.of(), false);
+                new Summary(4000 * MB, 0, 100, 90, 0, 3000 * MB, 30 * MB, 1, 0, MB, 0.03, true, List.of(), false, null);
 
         assertThat(said(Map.of("a", seen)))
                 .contains("served from memory", "other work's")
@@ -79,7 +81,8 @@ class VerdictTest {
                 secondsPerRead,
                 false,
                 List.of(),
-                false);
+                false,
+                null);
 
         assertThat(said(Map.of("a", seen))).contains(verdict);
     }
@@ -92,7 +95,7 @@ class VerdictTest {
     @Test
     void judgesByTheSlowHostThoughAFastOneWasWaitedForLonger() {
         Summary flash = new Summary(
-                40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, MB, 0.005, false, List.of(), false);
+                40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, MB, 0.005, false, List.of(), false, null);
 
         assertThat(said(Map.of("a", CACHED, "b", SEEKING, "c", flash)))
                 .contains(
@@ -101,15 +104,16 @@ class VerdictTest {
 
     @Test
     void doesNotJudgeByAHostThatServedNextToNothing() {
-        Summary scanning = new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, MB, 0.005, false, List.of(), false);
+        Summary scanning =
+                new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, MB, 0.005, false, List.of(), false, null);
 
         assertThat(said(Map.of("a", CACHED, "b", scanning))).contains("served from memory");
     }
 
     @Test
     void saysWhatItLeftOut() {
-        Summary zfs =
-                new Summary(4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, MB, 0.005, false, List.of("/tank"), false);
+        Summary zfs = new Summary(
+                4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, MB, 0.005, false, List.of("/tank"), false, null);
 
         assertThat(said(Map.of("a", zfs)))
                 .contains("900 MB that they could not match", "/tank on a", "Verdict: none.")
@@ -118,11 +122,36 @@ class VerdictTest {
 
     @Test
     void saysThatALogShowsNoWaits() {
-        Summary logged =
-                new Summary(4000 * MB, 0, 100, 50, 0, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), true);
+        Summary logged = new Summary(
+                4000 * MB, 0, 100, 50, 0, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), true, null);
 
         assertThat(said(Map.of("a", logged))).contains("shows no waits", "try active");
         assertThat(said(Map.of("a", SEEKING))).doesNotContain("shows no waits");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 50, try active", "900000, 50, served from memory", "900000, 7000, try active"})
+    void goesByTheShufflesThatWaitedIfThoseAreManyOrWaitedLong(long allMb, double waitS, String verdict) {
+        var waited = new Waited(SEEKING.fetchedBytes(), waitS, "batch/3", SEEKING);
+        Summary day = new Summary(
+                allMb * MB,
+                0,
+                86_400,
+                waitS,
+                0,
+                2000 * MB,
+                150 * MB,
+                0.1,
+                0,
+                MB,
+                0.005,
+                false,
+                List.of(),
+                false,
+                waited);
+
+        assertThat(Verdict.of(Map.of("a", day))).last().asString().contains(verdict);
+        assertThat(said(Map.of("a", day)).contains("of shuffle batch/3")).isEqualTo(verdict.equals("try active"));
     }
 
     private static String said(Map<String, Summary> byHost) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -21,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ObservationTest {
     private static final long S = 1_000_000_000;
@@ -70,8 +70,10 @@ class ObservationTest {
         }
 
         assertThat(observation.summary())
+                .usingRecursiveComparison()
+                .ignoringFields("waited")
                 .isEqualTo(new Observation.Summary(
-                        200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, MB, 0.05, false, List.of(), false));
+                        200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, MB, 0.05, false, List.of(), false, null));
     }
 
     @Test
@@ -168,7 +170,6 @@ class ObservationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "every gap of under a minute counts as use", withExceptions = AssertionError.class)
     void aTrickleOfFetchesDoesNotHideThatNearlyAllBytesWaited() {
         FetchTiming bulk = ask(0);
         pass(10, 200 * MB, 10_000);
@@ -180,14 +181,54 @@ class ObservationTest {
             pass(1, 0, 0);
         }
 
-        Observation.Summary summary = observation.summary();
-        assertThat(summary.diskWaitS() / summary.inUseS())
-                .as("under a tenth, the verdict is that fetches hardly wait")
-                .isGreaterThan(0.1);
+        assertThat(waited().longest().diskWaitS()).isEqualTo(10);
+        assertThat(waited().longest().inUseS()).isEqualTo(11);
+    }
+
+    @Test
+    void norDoesAStreamThatFetchesMuchFromMemoryBeforeAndAfter() {
+        stream(0);
+        FetchTiming bulk = ask(0);
+        pass(10, 200 * MB, 10_000);
+        bulk.ended(200 * MB, false, nowNanos);
+        stream(1000);
+
+        assertThat(observation.summary().waitedNotably()).isFalse();
+        assertThat(waited().longestName()).isEqualTo("app/0");
+        assertThat(waited().fetchedBytes()).isEqualTo(200 * MB);
+        assertThat(waited().longest().inUseS()).isEqualTo(11);
+    }
+
+    @Test
+    void whatAJobComputesBetweenItsShufflesCountsAsTheirTime() {
+        for (int shuffle = 0; shuffle < 20; shuffle++) {
+            FetchTiming fetch = ask(Shuffle.of("app", shuffle), 0);
+            pass(1, 20 * MB, 1000);
+            fetch.ended(20 * MB, false, nowNanos);
+            pass(1, 0, 0);
+            pass(30, 0, 0);
+        }
+
+        assertThat(waited().fetchedBytes()).as("only the first follows no gap").isEqualTo(20 * MB);
+    }
+
+    private Observation.Waited waited() {
+        return Objects.requireNonNull(observation.summary().waited());
+    }
+
+    private void stream(int firstBatch) {
+        for (int batch = firstBatch; batch < firstBatch + 300; batch++) {
+            ask(Shuffle.of("stream", batch), 0).ended(MB, false, nowNanos);
+            pass(1, 0, 0);
+        }
     }
 
     private FetchTiming ask(int task) {
-        var output = new ListedOutput(Shuffle.of("app", 0), task, task, 16, partition -> 100);
+        return ask(Shuffle.of("app", 0), task);
+    }
+
+    private FetchTiming ask(Shuffle shuffle, int task) {
+        var output = new ListedOutput(shuffle, task, task, 16, partition -> 100);
         return connection.arrived(new Block(output, task, task + 1), false, nowNanos);
     }
 
