@@ -4,8 +4,11 @@
 
 **How it showed.** With Spark 4's `spark.master.useAppNameAsAppId.enabled`, a job's second run wrote 40.6 MB and fetched 20.3 MB in under 5 s. `explain` said that it wrote 244 MB, and that 122 MB was fetched in 28.6 s.
 
-**Cause.** `FetchMeter`, `Stories` and the planner know a shuffle only by its application's id and its number.
+**Cause.** `FetchMeter`, `Stories`, `FetchTimes` and `ShuffleTimes` knew a shuffle only by its application's id and its number.
 
-**Fix.** None. It is open.
+**Fix.** An agent opens a new account when a shuffle is written again after all its outputs went. It cannot tell a new run from one that lost its executors, so it reports both accounts.
+The leader goes by the job source: if an id has had several runs, it drops what began before the latest. Otherwise it adds the accounts up, as it must with no job source.
 
-**Test.** `ReusedIdTest.theNextDaysShuffleHasItsOwnFigures` is expected to fail.
+**Cost.** One more field in a shuffle's report. `explain` tells only of such a job's latest run.
+
+**Test.** `ReusedIdTest`, `RunsWithOneIdTest` and `StoriesTest.tellsOnlyOfTheLatestRunOfAJobThatReusesItsId`.

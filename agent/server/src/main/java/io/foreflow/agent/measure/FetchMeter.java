@@ -29,6 +29,8 @@ public final class FetchMeter implements Observer {
     static final int SHUFFLES_MAX = 4096;
 
     private static final int SAMPLED_BLOCKS = 8;
+    /** An output that is only replaced is back sooner than a job can start again. */
+    private static final long RERUN_MIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final Totals totals = new Totals();
     /** Not behind a composite registry once bound, which would allocate at each fetch. */
@@ -91,6 +93,7 @@ public final class FetchMeter implements Observer {
 
     @Override
     public void outputWritten(MapOutput output, long nowNanos) {
+        renewIfOver(output.shuffle().name(), nowNanos);
         ShuffleAccount account = watched(output.shuffle(), nowNanos);
         account.outputs++;
         account.writtenBytes += output.offsetOf(output.partitions());
@@ -101,6 +104,7 @@ public final class FetchMeter implements Observer {
         ShuffleAccount account = accounts.get(output.shuffle().name());
         if (account != null && account.outputs > 0) {
             account.outputs--;
+            account.lastRemovalNanos = nowNanos;
             noteChange(account);
         }
     }
@@ -183,11 +187,8 @@ public final class FetchMeter implements Observer {
     ShuffleAccount account(String name, long nowNanos) {
         ShuffleAccount account = accounts.getAndMoveToFirst(name);
         if (account == null) {
-            account = new ShuffleAccount(name, nowNanos);
-            accounts.putAndMoveToFirst(name, account);
-            if (accounts.size() > SHUFFLES_MAX) {
-                accounts.removeLast();
-            }
+            account = new ShuffleAccount(name, 0, nowNanos);
+            open(account);
         }
         noteChange(account);
         return account;
@@ -202,6 +203,25 @@ public final class FetchMeter implements Observer {
     /** The hold may have ended or still last. */
     void held(long nanos) {
         longestHold.add(nanos);
+    }
+
+    /** Only the leader can tell whether a new run of the job has begun, so it gets both accounts. */
+    private void renewIfOver(String name, long nowNanos) {
+        ShuffleAccount before = accounts.get(name);
+        if (before != null
+                && before.outputs == 0
+                && before.writtenBytes > 0
+                && nowNanos - before.lastRemovalNanos >= RERUN_MIN_NANOS) {
+            accounts.putAndMoveToFirst(name + "\n" + before.life, before);
+            open(new ShuffleAccount(name, before.life + 1, nowNanos));
+        }
+    }
+
+    private void open(ShuffleAccount account) {
+        accounts.putAndMoveToFirst(account.name, account);
+        if (accounts.size() > SHUFFLES_MAX) {
+            accounts.removeLast();
+        }
     }
 
     private void noteChange(ShuffleAccount account) {

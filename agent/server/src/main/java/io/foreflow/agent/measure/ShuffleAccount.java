@@ -10,6 +10,7 @@ final class ShuffleAccount {
     private static final int SPELLS_MAX = 64;
 
     final String name;
+    final int life;
     final Totals totals = new Totals();
     final SlowReceivers receivers = new SlowReceivers();
     /** Reducers with a fetch open, by {@link Wait}. */
@@ -21,6 +22,7 @@ final class ShuffleAccount {
     long writtenBytes;
     long loadedBytes;
     int outputs;
+    long lastRemovalNanos;
     boolean passedThrough;
     /** Whether the leader has yet to hear the latest. */
     boolean unreported;
@@ -37,8 +39,9 @@ final class ShuffleAccount {
     /** The leader has been told of the spells up to then. */
     private long toldMillis = Long.MIN_VALUE;
 
-    ShuffleAccount(String name, long nowNanos) {
+    ShuffleAccount(String name, int life, long nowNanos) {
         this.name = name;
+        this.life = life;
         this.firstSeenNanos = nowNanos;
     }
 
@@ -80,6 +83,7 @@ final class ShuffleAccount {
     private ShuffleReport report(long spellsSinceMillis, long nowNanos) {
         ShuffleReport.Builder report = ShuffleReport.newBuilder()
                 .setName(name)
+                .setLife(life)
                 .setWrittenBytes(writtenBytes)
                 .setLoadedBytes(loadedBytes)
                 .addAllFetchingAgeMillis(fetching.agesSince(spellsSinceMillis, TimeUnit.NANOSECONDS.toMillis(nowNanos)))

@@ -7,12 +7,10 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.fixtures.ListedOutput;
 import io.foreflow.wire.ShuffleReport;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code spark.master.useAppNameAsAppId.enabled}, all runs of a job have one id. */
 class ReusedIdTest {
     @Test
-    @ExpectedToFail(value = "a shuffle is known only by id and number", withExceptions = AssertionError.class)
     void theNextDaysShuffleHasItsOwnFigures() {
         FetchMeter meter = new FetchMeter(shuffle -> false, 0);
         var first = new ListedOutput(Shuffle.of("etl", 0), 0, 0, 1, partition -> 200);
@@ -23,6 +21,6 @@ class ReusedIdTest {
 
         assertThat(meter.takeUnreported(10, DAYS.toNanos(1)))
                 .extracting(ShuffleReport::getWrittenBytes)
-                .contains(40L);
+                .containsExactly(40L, 200L);
     }
 }

@@ -33,11 +33,13 @@ final class ShuffleTally {
     /** Every report tells of open fetches, so word of them that is this much overdue is from an agent that has gone. */
     private static final long OPEN_MILLIS = 3000;
 
-    record AgentRun(int host, long incarnation) {}
+    /** One agent's account of the shuffle; see {@code ShuffleReport.life}. */
+    record AgentRun(int host, long incarnation, int life) {}
 
     private record Part(
             int host,
             long incarnation,
+            int life,
             long heardMillis,
             long writtenBytes,
             int outputs,
@@ -50,13 +52,17 @@ final class ShuffleTally {
             double slowestDiskS,
             int slowestReceiver,
             double slowestReceiverS,
-            Open open) {}
+            Open open) {
+        AgentRun run() {
+            return new AgentRun(host, incarnation, life);
+        }
+    }
 
     /** The time between two reports of an agent. */
     final long reportMillis;
 
     private final Int2ObjectMap<Part> parts = new Int2ObjectOpenHashMap<>();
-    /** From before their agents restarted. The restarted agent finds the same outputs again. */
+    /** From before their agents restarted or counted afresh. The same outputs are then found, or written, again. */
     private final Map<AgentRun, Part> earlier = new LinkedHashMap<>();
 
     private final IntFunction<String> hostNames;
@@ -82,14 +88,19 @@ final class ShuffleTally {
             return;
         }
         Part before = parts.get(host);
-        if (before != null && before.incarnation != incarnation) {
-            earlier.put(new AgentRun(host, before.incarnation), before);
+        Part part = note(host, incarnation, report, nowMillis);
+        if (before != null && before.incarnation == incarnation && before.life > part.life) {
+            earlier.put(part.run(), part);
+            return;
+        }
+        if (before != null) {
+            earlier.put(before.run(), before);
         }
         if (before != null && before.outputs > 0 && report.getOutputs() == 0) {
             lastDeletionMillis = nowMillis;
         }
-        earlier.remove(new AgentRun(host, incarnation));
-        parts.put(host, note(host, incarnation, report, nowMillis));
+        earlier.remove(part.run());
+        parts.put(host, part);
     }
 
     /** What an agent that has ended left to its successor. It may be a little ahead of its last report, or behind. */
@@ -97,16 +108,15 @@ final class ShuffleTally {
         if (closed) {
             return;
         }
-        long incarnation = report.getIncarnation();
+        Part part = note(host, report.getIncarnation(), report, nowMillis);
         Part latest = parts.get(host);
-        boolean isLatest = latest == null || latest.incarnation == incarnation;
-        Part known = isLatest ? latest : earlier.get(new AgentRun(host, incarnation));
-        Part part = note(host, incarnation, report, nowMillis);
+        boolean isLatest = latest == null || latest.run().equals(part.run());
+        Part known = isLatest ? latest : earlier.get(part.run());
         if (known == null || part.traffic.totalBytes() > known.traffic.totalBytes()) {
             if (isLatest) {
                 parts.put(host, part);
             } else {
-                earlier.put(new AgentRun(host, incarnation), part);
+                earlier.put(part.run(), part);
             }
         }
     }
@@ -116,6 +126,7 @@ final class ShuffleTally {
         Part part = new Part(
                 host,
                 incarnation,
+                report.getLife(),
                 nowMillis,
                 report.getWrittenBytes(),
                 report.getOutputs(),
@@ -143,6 +154,10 @@ final class ShuffleTally {
         fetching.addFetches(report, nowMillis);
         sum = null;
         return part;
+    }
+
+    long firstSeenMillis() {
+        return firstSeenMillis;
     }
 
     int countParts() {
@@ -181,7 +196,7 @@ final class ShuffleTally {
     BitSet hostsCutShort(Predicate<AgentRun> mayHaveMore) {
         BitSet hosts = (BitSet) cutShortForGood.clone();
         Stream.concat(parts.values().stream(), earlier.values().stream())
-                .filter(part -> part.outputs > 0 && mayHaveMore.test(new AgentRun(part.host, part.incarnation)))
+                .filter(part -> part.outputs > 0 && mayHaveMore.test(part.run()))
                 .forEach(part -> hosts.set(part.host));
         return hosts;
     }

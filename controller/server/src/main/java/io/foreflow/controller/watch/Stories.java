@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -97,10 +99,14 @@ final class Stories {
     private long heardSinceMillis = Long.MAX_VALUE;
     private Topology topology;
     private final UnaryOperator<String> names;
+    /** By application. What began before then was an earlier run's, and only the latest is told of. */
+    private final ToLongFunction<String> reusedMillis;
+
     private final LinkFaults links;
     private Map<String, Planned> planned = Map.of();
 
-    Stories(Topology topology, UnaryOperator<String> names, LinkFaults links) {
+    Stories(Topology topology, UnaryOperator<String> names, ToLongFunction<String> reusedMillis, LinkFaults links) {
+        this.reusedMillis = reusedMillis;
         this.topology = topology;
         this.names = names;
         this.links = links;
@@ -117,10 +123,11 @@ final class Stories {
         noteUnreadable(host, report.getFilesUnreadable(), nowMillis);
         heardSinceMillis = Math.min(heardSinceMillis, nowMillis);
         for (ShuffleReport shuffle : report.getShufflesList()) {
-            tallyOf(shuffle).take(host, report.getIncarnation(), shuffle, nowMillis);
+            tallyOf(host, shuffle, nowMillis)
+                    .ifPresent(tally -> tally.take(host, report.getIncarnation(), shuffle, nowMillis));
         }
         for (ShuffleReport shuffle : report.getInheritedList()) {
-            tallyOf(shuffle).inherit(host, shuffle, nowMillis);
+            tallyOf(host, shuffle, nowMillis).ifPresent(tally -> tally.inherit(host, shuffle, nowMillis));
         }
         while (tallies.size() > SHUFFLES_MAX) {
             tallies.removeFirst();
@@ -140,6 +147,9 @@ final class Stories {
                         index -> view.shuffles().get(index).name(),
                         index -> new Planned(view.shuffles().get(index).tenant(), index + 1),
                         (first, unnamed) -> first));
+        tallies.entrySet()
+                .removeIf(
+                        entry -> isEarlierRuns(entry.getKey(), entry.getValue().firstSeenMillis()));
         int parts = tallies.values().stream().mapToInt(ShuffleTally::countParts).sum();
         if (parts > PARTS_MAX) {
             // A closed shuffle hears no more reports, so those that can have none go first.
@@ -241,13 +251,28 @@ final class Stories {
                 : "host " + host;
     }
 
-    private ShuffleTally tallyOf(ShuffleReport shuffle) {
-        ShuffleTally tally = tallies.getAndMoveToLast(shuffle.getName());
-        if (tally == null) {
-            tally = new ShuffleTally(this::nameOf, reportMillis());
-            tallies.put(shuffle.getName(), tally);
+    /** None if the report began in an earlier run of the job. */
+    private Optional<ShuffleTally> tallyOf(int host, ShuffleReport shuffle, long nowMillis) {
+        String name = shuffle.getName();
+        ShuffleTally tally = tallies.getAndMoveToLast(name);
+        if (isEarlierRuns(name, nowMillis - shuffle.getFirstSeenAgeMillis())) {
+            // That run's files were left, so the host cannot say how much is this one's.
+            if (tally != null
+                    && shuffle.getOutputs() > 0
+                    && !isEarlierRuns(name, nowMillis - shuffle.getLastFetchAgeMillis())) {
+                tally.doubt(host);
+            }
+            return Optional.empty();
         }
-        return tally;
+        if (tally == null || isEarlierRuns(name, tally.firstSeenMillis())) {
+            tally = new ShuffleTally(this::nameOf, reportMillis());
+            tallies.put(name, tally);
+        }
+        return Optional.of(tally);
+    }
+
+    private boolean isEarlierRuns(String name, long millis) {
+        return millis < reusedMillis.applyAsLong(Shuffle.applicationOf(name));
     }
 
     /**

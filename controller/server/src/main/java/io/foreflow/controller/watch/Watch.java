@@ -51,7 +51,7 @@ public final class Watch implements AutoCloseable {
         this.topology = topology;
         this.sampler = sampler;
         this.foresight = foresight;
-        this.stories = new Stories(topology, names, links);
+        this.stories = new Stories(topology, names, foresight::reusedMillis, links);
         Map<String, Object> data = Map.of(
                 "controllers",
                         settings.controllers().stream().map(Address::toString).toList(),

@@ -17,9 +17,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StoriesTest {
     private long nowMillis = 1_000_000;
+    private long reusedMillis = Long.MIN_VALUE;
 
     private final Stories stories = new Stories(
-            Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 10), id -> "", new LinkFaults());
+            Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 10),
+            id -> "",
+            id -> reusedMillis,
+            new LinkFaults());
 
     @Test
     void aShuffleIsFinishedOnlyOnceItsFilesAreGoneHoweverMuchWasFetched() {
@@ -399,6 +403,35 @@ class StoriesTest {
         assertThat(stories.matching(text, 9, nowMillis))
                 .extracting(ShuffleStory::name)
                 .containsExactly(found.split(" "));
+    }
+
+    @Test
+    void tellsOnlyOfTheLatestRunOfAJobThatReusesItsId() {
+        ShuffleReport.Builder first =
+                fetched(TrafficCounts.newBuilder().setManagedBytes(900)).setOutputs(0);
+        report(0, 1, first);
+        report(1, 1, first);
+        report(1, 1, first.clone().setName("app/1"));
+        nowMillis += 100_000;
+        reusedMillis = nowMillis - 30_000;
+
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(40)).setLife(1));
+        report(1, 1, first.setFirstSeenAgeMillis(120_000));
+        stories.take(planWithout(List.of()), nowMillis);
+
+        assertThat(stories.matching("app", 9, nowMillis)).hasSize(1);
+        assertThat(story().measured().traffic().totalBytes()).isEqualTo(40);
+        assertThat(story().measured().writtenBytes()).isEqualTo(1000);
+    }
+
+    @Test
+    void addsUpAShuffleThatOneRunLostAndWroteAgain() {
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(800)));
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(40)).setLife(1));
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(900)).setOutputs(0));
+
+        assertThat(story().measured().traffic().totalBytes()).isEqualTo(940);
+        assertThat(story().measured().outputs()).isEqualTo(1);
     }
 
     private void fetchWhileHostOneIsAway() {

@@ -36,10 +36,13 @@ final class FetchTimes {
     }
 
     /** The run with that time, if it has ended and agents have told of it. */
-    synchronized JobRun completed(JobRun run) {
+    synchronized JobRun completed(JobRun run, boolean sharesId) {
         Spells spells = byJob.get(run.getId());
-        return spells == null || run.getEndMillis() == 0 || run.hasFetchingSeconds()
-                ? run
-                : run.toBuilder().setFetchingSeconds((float) spells.seconds()).build();
+        if (spells == null || run.getEndMillis() == 0 || run.hasFetchingSeconds()) {
+            return run;
+        }
+        // A run's times are by another machine's clock, so they bound only what could be another run's.
+        double seconds = sharesId ? spells.secondsWithin(run.getStartMillis(), run.getEndMillis()) : spells.seconds();
+        return run.toBuilder().setFetchingSeconds((float) seconds).build();
     }
 }

@@ -55,9 +55,9 @@ public final class Foresight {
         this.nights = nights;
         this.rules = rules;
         this.wallMillis = wallMillis;
-        times = new ShuffleTimes(wallMillis.getAsLong());
+        times = new ShuffleTimes(log, wallMillis.getAsLong());
         savings = new Savings(nights, wallMillis.getAsLong());
-        listings = new Listings(log, nights, run -> fetchTimes.completed(savings.completed(times.completed(run))));
+        listings = new Listings(log, nights, this::completed);
         survey = new Survey(log, nights, rules, wallMillis.getAsLong());
     }
 
@@ -68,7 +68,7 @@ public final class Foresight {
 
     /** A new planner has missed part of every job that is running. */
     public void watchAfresh() {
-        times = new ShuffleTimes(wallMillis.getAsLong());
+        times = new ShuffleTimes(log, wallMillis.getAsLong());
         pressure = Pressure.NONE;
         listings.beginTerm();
         savings.beginTerm(wallMillis.getAsLong());
@@ -215,6 +215,11 @@ public final class Foresight {
         return runOf(Shuffle.listedId(jobId)).getName();
     }
 
+    /** What was seen under a job's id before this time was an earlier run's. */
+    public long reusedMillis(String jobId) {
+        return log.reusedMillis(Shuffle.listedId(jobId));
+    }
+
     public RunLogChange runs() {
         return log.snapshot();
     }
@@ -236,6 +241,11 @@ public final class Foresight {
     /** Names mean what they do in {@link #learnt}, but never more than in an earlier order. */
     private String toStored(String pattern) {
         return newestRoutine().names.toStored(pattern, log.ordersOf(pattern));
+    }
+
+    private JobRun completed(JobRun run) {
+        return fetchTimes.completed(
+                savings.completed(times.completed(run)), log.reusedMillis(run.getId()) > Long.MIN_VALUE);
     }
 
     private Routine newestRoutine() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,8 @@ public final class RunLog {
     private final List<Forgetting> forgettings = new ArrayList<>();
     /** The latest of each id. The planner reads it, and must not wait for a change. */
     private final Map<String, JobRun> byId = new ConcurrentHashMap<>();
+
+    private final Set<String> reusedIds = ConcurrentHashMap.newKeySet();
 
     private final NavigableSet<JobRun> running = new TreeSet<>(BY_START);
     private long longPeriodMillis;
@@ -61,7 +64,11 @@ public final class RunLog {
         // A map keeps the old key, which would hold each run's first form for as long as the run.
         runs.remove(run);
         runs.put(run, run);
-        byId.merge(run.getId(), run, (known, next) -> known.getStartMillis() > next.getStartMillis() ? known : next);
+        JobRun known = byId.getOrDefault(run.getId(), run);
+        byId.put(run.getId(), known.getStartMillis() > run.getStartMillis() ? known : run);
+        if (run.getStartMillis() != known.getStartMillis()) {
+            reusedIds.add(run.getId());
+        }
         running.remove(run);
         if (run.getEndMillis() == 0) {
             running.add(run);
@@ -70,12 +77,21 @@ public final class RunLog {
 
     private void drop(JobRun run) {
         runs.remove(run);
-        byId.remove(run.getId(), run);
+        if (byId.remove(run.getId(), run)) {
+            reusedIds.remove(run.getId());
+        }
         running.remove(run);
     }
 
     Optional<JobRun> find(String id) {
         return Optional.ofNullable(byId.get(id));
+    }
+
+    /** The start of the id's latest run if there have been several, and otherwise the earliest of times. */
+    long reusedMillis(String id) {
+        return find(id).filter(run -> reusedIds.contains(id))
+                .map(JobRun::getStartMillis)
+                .orElse(Long.MIN_VALUE);
     }
 
     synchronized List<JobRun> running() {
@@ -94,6 +110,7 @@ public final class RunLog {
     public synchronized void restore(RunLogChange snapshot) {
         runs.clear();
         byId.clear();
+        reusedIds.clear();
         running.clear();
         forgettings.clear();
         longPeriodMillis = 0;

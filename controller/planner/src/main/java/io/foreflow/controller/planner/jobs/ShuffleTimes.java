@@ -3,6 +3,7 @@ package io.foreflow.controller.planner.jobs;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleStep;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,17 +33,24 @@ final class ShuffleTimes {
         long remainingBytes;
         long bytes;
         double aloneSeconds;
+        final long firstSeenMillis;
+
+        Timed(long nowMillis) {
+            firstSeenMillis = nowMillis;
+        }
     }
 
     /** By job, and then by shuffle, in order of first sight. */
     private final Map<String, Map<Long, Timed>> byJob = new LinkedHashMap<>();
 
+    private final RunLog log;
     private final long sinceMillis;
     private List<ShuffleProgress> active = List.of();
     /** Those of the last round that had not begun. */
     private Map<Timed, String> waiting = Map.of();
 
-    ShuffleTimes(long sinceMillis) {
+    ShuffleTimes(RunLog log, long sinceMillis) {
+        this.log = log;
         this.sinceMillis = sinceMillis;
     }
 
@@ -73,14 +81,15 @@ final class ShuffleTimes {
     }
 
     private void note(ShuffleProgress shuffle, long nowMillis) {
-        Map<Long, Timed> ofJob = byJob.computeIfAbsent(shuffle.jobId(), id -> new LinkedHashMap<>());
+        byJob.computeIfAbsent(shuffle.jobId(), id -> new LinkedHashMap<>());
+        Map<Long, Timed> ofJob = ofLatestRun(shuffle.jobId());
         if (byJob.size() > JOBS_MAX) {
             byJob.remove(byJob.keySet().iterator().next());
         }
         if (ofJob.size() == SHUFFLES_MAX && !ofJob.containsKey(shuffle.key())) {
             return;
         }
-        Timed timed = ofJob.computeIfAbsent(shuffle.key(), key -> new Timed());
+        Timed timed = ofJob.computeIfAbsent(shuffle.key(), key -> new Timed(nowMillis));
         // Bytes that stay, such as those that reducers read from their own host, do not keep the shuffle open.
         if (shuffle.isFetching() && (timed.position == NOT_BEGUN || shuffle.remainingBytes() < timed.remainingBytes)) {
             fetched(timed, shuffle.jobId(), nowMillis);
@@ -99,18 +108,18 @@ final class ShuffleTimes {
 
     /** How many of the job's shuffles have been seen. */
     synchronized int count(String jobId) {
-        return byJob.getOrDefault(jobId, Map.of()).size();
+        return ofLatestRun(jobId).size();
     }
 
     synchronized int countBegun(String jobId) {
-        return (int) byJob.getOrDefault(jobId, Map.of()).values().stream()
+        return (int) ofLatestRun(jobId).values().stream()
                 .filter(timed -> timed.position != NOT_BEGUN)
                 .count();
     }
 
     /** The run's start, if it has fetched nothing. */
     synchronized long lastFetchMillis(JobRun run) {
-        return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+        return ofLatestRun(run.getId()).values().stream()
                 .mapToLong(timed -> timed.lastFetchMillis)
                 .reduce(run.getStartMillis(), Math::max);
     }
@@ -134,7 +143,7 @@ final class ShuffleTimes {
 
     /** The size of the run's first shuffle, if that was watched from its start. */
     synchronized Optional<Long> firstBytes(JobRun run) {
-        return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+        return ofLatestRun(run.getId()).values().stream()
                 .filter(timed -> timed.position == 0 && sawStart(run))
                 .findFirst()
                 .map(timed -> timed.bytes);
@@ -148,11 +157,11 @@ final class ShuffleTimes {
 
     /** The run with its shuffles, if it has ended and was watched from its start. */
     synchronized JobRun completed(JobRun run) {
-        if (run.getEndMillis() == 0 || !sawStart(run)) {
+        if (run.getEndMillis() == 0 || !sawStart(run) || run.getStartMillis() < log.reusedMillis(run.getId())) {
             return run;
         }
         JobRun.Builder completed = run.toBuilder();
-        List<Timed> steps = byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+        List<Timed> steps = ofLatestRun(run.getId()).values().stream()
                 .filter(timed -> timed.position != NOT_BEGUN)
                 .sorted(Comparator.comparingInt(timed -> timed.position))
                 .toList();
@@ -180,7 +189,18 @@ final class ShuffleTimes {
         return completed.build();
     }
 
+    /** It forgets those of earlier runs with the same id, which come first. */
+    private Map<Long, Timed> ofLatestRun(String jobId) {
+        Map<Long, Timed> ofJob = byJob.getOrDefault(jobId, Map.of());
+        long reusedMillis = log.reusedMillis(jobId);
+        for (Iterator<Timed> each = ofJob.values().iterator();
+                each.hasNext() && each.next().firstSeenMillis < reusedMillis; ) {
+            each.remove();
+        }
+        return ofJob;
+    }
+
     private @Nullable Timed timedOf(ShuffleProgress shuffle) {
-        return byJob.getOrDefault(shuffle.jobId(), Map.of()).get(shuffle.key());
+        return ofLatestRun(shuffle.jobId()).get(shuffle.key());
     }
 }

@@ -33,7 +33,8 @@ final class Survey {
         this.nights = nights;
         this.rules = rules;
         Routine none = routineOf(learntRuns, learntRules, 0);
-        latest = new Result(tonightOf(none, Map.of(), new ShuffleTimes(nowMillis), nowMillis), List.of(), Map.of());
+        latest =
+                new Result(tonightOf(none, Map.of(), new ShuffleTimes(log, nowMillis), nowMillis), List.of(), Map.of());
     }
 
     /** It never waits. */
