@@ -22,6 +22,12 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>../agent/server/src/main/resources/io/foreflow/agent/marks/expire-marks.sh</source>
+      <outputDirectory>agent</outputDirectory>
+      <destName>expire-marks</destName>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>../agent/foreflow-hook.jar</source>
       <outputDirectory>agent</outputDirectory>
       <fileMode>0644</fileMode>

@@ -77,10 +77,10 @@ copy_release() {
 # added_lines NEW OLD: the lines of the old unit's service whose keys the new one does not set, such as rights for tables.
 added_lines() {
     awk -F' *=' '
-        { sub(/^[ \t]+/, "") }
-        NR == FNR { ours[$1]; next }
+        { sub(/^[ \t]+/, ""); key = $1 == "ExecStartPre" ? $0 : $1 }
+        NR == FNR { ours[key]; next }
         !continued && /^\[/ { section = $0 }
-        !continued { keeps = section ~ /^\[Service]/ && /^[A-Za-z]+ *=/ && !($1 in ours) &&
+        !continued { keeps = section ~ /^\[Service]/ && /^[A-Za-z]+ *=/ && !(key in ours) &&
             !/^(Environment="JAVA_HOME=[^"]*"|RestartPreventExitStatus=2)$/ }
         keeps { print }
         { continued = /\\$/ }' "$1" "$2"

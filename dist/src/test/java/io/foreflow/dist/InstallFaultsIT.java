@@ -69,13 +69,15 @@ class InstallFaultsIT {
         assertThat(onHost("""
                         unit=/etc/systemd/system/foreflow-agent.service
                         put_in
-                        for line in SupplementaryGroups=hdfs Environment=FOREFLOW_JAVA_OPTS=-Xmx2g RestartPreventExitStatus=2; do
+                        for line in SupplementaryGroups=hdfs Environment=FOREFLOW_JAVA_OPTS=-Xmx2g RestartPreventExitStatus=2 ExecStartPre=/bin/true; do
                           sed -i "/^ExecStart=/a $line" $unit
                         done
                         put_in; put_in; cat $unit; grep -c StartLimitIntervalSec=0 /etc/systemd/system/*
                         """))
                 .containsOnlyOnce("\nSupplementaryGroups=hdfs\n")
                 .containsOnlyOnce("\nEnvironment=FOREFLOW_JAVA_OPTS=-Xmx2g\n")
+                .containsOnlyOnce("\nExecStartPre=/bin/true\n")
+                .containsOnlyOnce("expire-marks")
                 .containsOnlyOnce("JAVA_HOME")
                 .contains("agent.service:1", "controller.service:1")
                 .doesNotContain("RestartPrevent");

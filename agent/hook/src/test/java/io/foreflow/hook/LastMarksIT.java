@@ -1,9 +1,7 @@
 package io.foreflow.hook;
 
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.rig.Fetcher;
@@ -11,11 +9,8 @@ import io.foreflow.hook.rig.HadoopLine;
 import io.foreflow.hook.rig.MapOutputs;
 import io.foreflow.hook.rig.MockAgent;
 import java.nio.channels.FileChannel;
-import org.awaitility.core.ConditionTimeoutException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The kernel goes on sending what a socket holds when no lease can reach that socket any more. */
 class LastMarksIT extends OnHost {
@@ -38,21 +33,5 @@ class LastMarksIT extends OnHost {
 
         assertThat(host.dscp()).isZero();
         fetcher.expect(outputs, 0, 1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Only the server's own process can change its sockets",
-            withExceptions = ConditionTimeoutException.class)
-    void aPausedServersSocketLosesItsMark() throws Exception {
-        MapOutputs outputs = host.start(HadoopLine.HADOOP_3_5, false).mapOutputs(1, 20_000_000);
-        MockAgent agent = host.agent();
-        host.fetcher().ask(outputs);
-        host.mark(agent, 10);
-
-        host.server().signal("STOP");
-        agent.close();
-
-        await().atMost(1, SECONDS).until(() -> host.dscp() == 0);
     }
 }

@@ -75,5 +75,7 @@ public final class Libc {
 
     static native long send(int socket, ByteBuffer from, long bytes, int flags);
 
+    static native long sendto(int socket, byte[] from, long bytes, int flags, byte[] address, int addressBytes);
+
     static native long recv(int socket, ByteBuffer into, long bytes, int flags);
 }

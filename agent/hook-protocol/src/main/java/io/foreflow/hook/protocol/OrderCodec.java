@@ -8,6 +8,7 @@ public final class OrderCodec implements Orders {
     private static final byte RENEW = 2;
     private static final byte RELEASE = 3;
     private static final byte MARK = 4;
+    private static final byte DATE = 5;
 
     private final Outbox outbox;
 
@@ -30,6 +31,9 @@ public final class OrderCodec implements Orders {
             case MARK:
                 to.mark(in.getLong(), in.getInt());
                 break;
+            case DATE:
+                to.date(in.getLong());
+                break;
             default:
                 break;
         }
@@ -38,6 +42,11 @@ public final class OrderCodec implements Orders {
     @Override
     public void welcome(int version, int quietMillis, int limitMillis) {
         outbox.add(new Fields(WELCOME).put(version).put(quietMillis).put(limitMillis));
+    }
+
+    @Override
+    public void date(long sentNanos) {
+        outbox.add(new Fields(DATE).put(sentNanos));
     }
 
     @Override

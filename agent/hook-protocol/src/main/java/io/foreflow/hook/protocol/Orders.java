@@ -2,8 +2,8 @@ package io.foreflow.hook.protocol;
 
 /** What an agent asks of a hook. No order can change a byte, and one that names nothing that is open is ignored. */
 public interface Orders {
-    /** The longest that one renewal lasts. */
-    int LEASE_MILLIS = 150;
+    /** The longest that one renewal lasts. It leaves half of the promised 200 ms to a server that is short of cores. */
+    int LEASE_MILLIS = 100;
 
     /** Releases the whole of a stream. */
     int ALL = Integer.MAX_VALUE;
@@ -25,6 +25,9 @@ public interface Orders {
      * @param limitMillis no request is held for longer
      */
     void welcome(int version, int quietMillis, int limitMillis);
+
+    /** When the next renewal was sent, by the agent's monotonic clock. One that has no date runs from when it is read. */
+    default void date(long sentNanos) {}
 
     /**
      * Holds last only for {@link #LEASE_MILLIS} from the latest renewal.

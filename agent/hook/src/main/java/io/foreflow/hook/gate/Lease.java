@@ -19,6 +19,13 @@ final class Lease {
 
     private volatile Term term = new Term(0, 0, 0);
 
+    // Only the thread that reads orders uses these.
+    private boolean isDated;
+    private long sentNanos;
+
+    /** The least time from a renewal's date to its reading. It includes how the clocks differ, as they may in a container. */
+    private long lagNanosMin = Long.MAX_VALUE;
+
     private static final class Term {
         final long startNanos;
         final long holdNanos;
@@ -36,9 +43,19 @@ final class Lease {
         limitNanos = nanos(limitMillis, Orders.LIMIT_MILLIS_MAX);
     }
 
+    void date(long sentNanos) {
+        this.sentNanos = sentNanos;
+        isDated = true;
+    }
+
     void renew(long nowNanos, boolean hold, int marksMillis) {
         long holdNanos = hold ? MILLISECONDS.toNanos(Orders.LEASE_MILLIS) : 0;
-        term = new Term(nowNanos, holdNanos, nanos(marksMillis, Orders.LEASE_MILLIS));
+        long startNanos = nowNanos;
+        if (isDated) {
+            lagNanosMin = Math.min(lagNanosMin, nowNanos - sentNanos);
+            startNanos = sentNanos + lagNanosMin;
+        }
+        term = new Term(startNanos, holdNanos, nanos(marksMillis, Orders.LEASE_MILLIS));
     }
 
     void end() {

@@ -53,6 +53,13 @@ final class Session implements Orders {
     }
 
     @Override
+    public synchronized void date(long sentNanos) {
+        if (isWelcome()) {
+            lease.date(sentNanos);
+        }
+    }
+
+    @Override
     public synchronized void renew(boolean hold, int gatherMillis, int marksMillis) {
         // An agent that has missed events cannot release what it has not heard of.
         if (isWelcome() && !outbox.isClosed()) {

@@ -13,7 +13,7 @@ class LeaseTest {
     @Test
     void itsKeeperWakesAsEachPartEnds() {
         Lease lease = new Lease(1000, 1000);
-        lease.renew(0, true, 110);
+        lease.renew(0, true, 60);
 
         List<Long> wakings = new ArrayList<>();
         for (long nowNanos = 1;
@@ -23,16 +23,32 @@ class LeaseTest {
         }
 
         assertThat(wakings)
-                .contains(MILLISECONDS.toNanos(110), MILLISECONDS.toNanos(150))
+                .contains(MILLISECONDS.toNanos(60), MILLISECONDS.toNanos(100))
                 .hasSizeLessThan(12);
     }
 
-    /** Marks end at 100 ms, and holds at 150. */
     @ParameterizedTest
-    @CsvSource({"0, 0, 25", "90, 93, 7", "99, 101, 0", "100, 151, 0", "150, 151, 25"})
+    @CsvSource({"0", "86400000", "-86400000"})
+    void aRenewalThatIsReadLateEndsNoLater(long agentAheadMillis) {
+        Lease lease = new Lease(1000, 1000);
+        lease.date(MILLISECONDS.toNanos(agentAheadMillis));
+        lease.renew(0, true, 80);
+
+        lease.date(MILLISECONDS.toNanos(agentAheadMillis + 20));
+        lease.renew(MILLISECONDS.toNanos(90), true, 80);
+
+        assertThat(lease.allowsMarks(MILLISECONDS.toNanos(99))).isTrue();
+        assertThat(lease.allowsMarks(MILLISECONDS.toNanos(100))).isFalse();
+        assertThat(lease.allowsHolds(MILLISECONDS.toNanos(119))).isTrue();
+        assertThat(lease.allowsHolds(MILLISECONDS.toNanos(120))).isFalse();
+    }
+
+    /** Marks end at 50 ms, and holds at 100. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 25", "40, 43, 7", "49, 51, 0", "50, 101, 0", "100, 101, 25"})
     void itsEnforcerSleepsThroughNoEnd(long lookedMillis, long nowMillis, long sleepMillis) {
         Lease lease = new Lease(1000, 1000);
-        lease.renew(0, true, 100);
+        lease.renew(0, true, 50);
 
         assertThat(lease.untilLookNanos(MILLISECONDS.toNanos(lookedMillis), MILLISECONDS.toNanos(nowMillis)))
                 .isEqualTo(MILLISECONDS.toNanos(sleepMillis));

@@ -61,7 +61,9 @@ public final class DoctorCommand implements Callable<Integer> {
         Findings findings = new Findings();
         Topology topology = config.readTopology();
         new PortChecks(config, findings).run(topology, now);
-        new MarkChecks(topology, config.host(), findings).run();
+        MarkChecks markChecks = new MarkChecks(topology, config.host(), findings);
+        markChecks.checkExpiry(config.hook());
+        markChecks.run();
         FrameworkSettings framework = config.findFramework();
         FileChecks fileChecks = new FileChecks(findings, kernel);
         fileChecks.run(framework, config);

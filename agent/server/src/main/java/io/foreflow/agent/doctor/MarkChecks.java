@@ -1,8 +1,12 @@
 package io.foreflow.agent.doctor;
 
+import io.foreflow.agent.marks.MarkExpiry;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Topology;
+import io.foreflow.hook.protocol.Door;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +51,24 @@ record MarkChecks(Topology topology, int host, Findings findings) {
                         "marks were not checked: " + e.getMessage(),
                         "let this host send UDP from " + ownAddress() + " to other racks");
             }
+        }
+    }
+
+    /** An agent that runs as root loads the rules itself, once it has something to mark. */
+    void checkExpiry(Path hookDirectory) {
+        boolean marks = host < topology.hosts().size()
+                && CodePoints.of(topology).isPresent()
+                && !ownAddress().startsWith("127.");
+        if (marks && !agentsUser(hookDirectory).equals("root") && !new MarkExpiry().works()) {
+            findings.warn("nothing is steered, since Linux lacks the rules that end marks", MarkExpiry.FIX);
+        }
+    }
+
+    private static String agentsUser(Path hookDirectory) {
+        try {
+            return Files.getOwner(Door.in(hookDirectory)).getName();
+        } catch (IOException neverStarted) {
+            return System.getProperty("user.name");
         }
     }
 

@@ -140,6 +140,10 @@ final class Hook implements HookListener {
         return recent;
     }
 
+    long recentAnswers() {
+        return recentAnswers;
+    }
+
     int connections() {
         return clients.size();
     }

@@ -27,6 +27,8 @@ final class HookedSocket implements SocketMarks.Socket {
     private Optional<SocketMarks.Mark> mark = Optional.empty();
     private long orderedNanos;
     private int confirmed;
+    /** A paused server still has its old mark, which a new leader's lease must not bring back. */
+    private boolean awaitsUnmarking;
 
     HookedSocket(
             Paths paths,
@@ -54,12 +56,22 @@ final class HookedSocket implements SocketMarks.Socket {
     /** The hook's word. */
     void marked(int dscp) {
         confirmed = dscp;
+        awaitsUnmarking = false;
     }
 
     @Override
     public void setDscp(int dscp) {
         orderedNanos = clockNanos.getAsLong();
+        awaitsUnmarking = dscp == 0 && confirmed > 0;
+        if (dscp == 0) {
+            paths.endMark(server, client);
+        }
         order.accept(dscp);
+    }
+
+    @Override
+    public boolean renewMark() {
+        return !awaitsUnmarking && paths.renewMark(server, client, clockNanos.getAsLong());
     }
 
     @Override

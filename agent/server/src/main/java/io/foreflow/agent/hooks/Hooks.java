@@ -223,12 +223,22 @@ public final class Hooks {
      */
     void renew(Hook hook) {
         boolean isBusy = hook.takeRecentAnswers() >= BUSY_ANSWERS;
+        renew(hook, isBusy);
+        if (session.isActive()) {
+            // Twice a tick, so that the lease outlasts a turn of the loop, or a collection, of 80 ms.
+            timers.after(Session.TICK_NANOS / 2, () -> renew(hook, isBusy || hook.recentAnswers() >= BUSY_ANSWERS));
+        }
+    }
+
+    private void renew(Hook hook, boolean isBusy) {
         boolean holds = session.isActive()
                 && !starvation.isStarved(timers.nanoTime())
                 && !(session.scheduler().hasNothingToGain() && isBusy);
         boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
         int gatherMillis = holds ? 0 : isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
-        hook.orders.renew(holds, gatherMillis, paths.marksMillis(timers.nanoTime()));
+        long nowNanos = timers.nanoTime();
+        hook.orders.date(nowNanos);
+        hook.orders.renew(holds, gatherMillis, paths.marksMillis(nowNanos));
     }
 
     /** Only a path must be chosen in the few milliseconds between a reducer's start and its requests. */

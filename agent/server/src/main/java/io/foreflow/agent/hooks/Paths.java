@@ -1,6 +1,7 @@
 package io.foreflow.agent.hooks;
 
 import io.foreflow.agent.frameworks.kubernetes.PodAddresses;
+import io.foreflow.agent.marks.MarkExpiry;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Topology;
@@ -17,13 +18,18 @@ import java.util.function.Supplier;
 
 /** Where hooked servers' connections lead, and what steers them. The event loop owns it. */
 public final class Paths {
+    /** Marks end so long before the lease, which leaves 70 of the promised 200 ms for a thread that runs late. */
+    private static final long MARGIN_NANOS = 30_000_000;
+
     private final int ownHost;
     private final Supplier<Optional<SocketMarks>> marks;
     private final LongUnaryOperator leaseLeftNanos;
     private final SocketDiagnostics sockets = new SocketDiagnostics();
+    private final MarkExpiry expiry = new MarkExpiry();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
     private final Map<String, Integer> hostsByName = new HashMap<>();
     private final PodAddresses pods = new PodAddresses();
+    private boolean isServing;
 
     /** The marks are empty until a topology has asked for them. The lease is the controller's. */
     public Paths(int ownHost, Supplier<Optional<SocketMarks>> marks, LongUnaryOperator leaseLeftNanos) {
@@ -39,6 +45,7 @@ public final class Paths {
             hostsByAddress.put(topology.hosts().get(host).address(), host);
             hostsByName.put(topology.hosts().get(host).name(), host);
         });
+        isServing = hostsByName.containsValue(ownHost);
     }
 
     /** A node's name there is its host's in the topology. */
@@ -65,7 +72,16 @@ public final class Paths {
 
     /** A hook's marks end with the controller's lease. Its own lease would run on, and the two would add up to over 200 ms. */
     int marksMillis(long nowNanos) {
-        return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, leaseLeftNanos.applyAsLong(nowNanos)));
+        return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, leaseLeftNanos.applyAsLong(nowNanos) - MARGIN_NANOS));
+    }
+
+    /** Fails once either host has left the topology, and where the kernel would not end the mark. */
+    boolean renewMark(InetSocketAddress server, InetSocketAddress client, long nowNanos) {
+        return isServing && marksTo(hostOf(client)).isPresent() && expiry.renew(server, client, marksMillis(nowNanos));
+    }
+
+    void endMark(InetSocketAddress server, InetSocketAddress client) {
+        expiry.end(server, client);
     }
 
     Optional<ByteBuffer> tcpInfo(InetSocketAddress server, InetSocketAddress client) {

@@ -16,7 +16,7 @@ import java.util.function.LongUnaryOperator;
 /**
  * Steers ordinary TCP connections by the DSCP of their sockets. A mark applies to all that the kernel sends from then
  * on, so it is taken off again when the lease lapses, when the connection stalls and when it falls idle. One thread
- * owns it, and time is an argument. If that thread stalls, the hook takes the marks off by itself.
+ * owns it, and time is an argument. If that thread stalls, the hook and the kernel each end the marks by themselves.
  */
 public final class SocketMarks implements MeterBinder {
     /** How often {@link #review} should be called. */
@@ -44,6 +44,9 @@ public final class SocketMarks implements MeterBinder {
         Flight flight();
 
         boolean isMarkable();
+
+        /** A mark then steers until the present lease ends, whatever becomes of any process. If this fails, the socket may have none. */
+        boolean renewMark();
     }
 
     /**
@@ -109,7 +112,7 @@ public final class SocketMarks implements MeterBinder {
     @Override
     public void bindTo(MeterRegistry registry) {
         Gauge.builder("foreflow_marked_connections", watched, all -> all.stream()
-                        .filter(mark -> mark.markable)
+                        .filter(mark -> mark.markable && mark.allowed)
                         .count())
                 .description("Connections that are being steered by a DSCP mark.")
                 .register(registry);
@@ -130,6 +133,7 @@ public final class SocketMarks implements MeterBinder {
         private int spine = random.nextInt(codes.spines());
 
         private boolean markable;
+        private boolean allowed;
         private int wanted;
         private int present;
         private long movedNanos;
@@ -191,6 +195,9 @@ public final class SocketMarks implements MeterBinder {
                 keptUntilNanos = barredUntilNanos;
                 set(CodePoints.UNMARKED);
             }
+            if (present != CodePoints.UNMARKED && !renew()) {
+                set(CodePoints.UNMARKED);
+            }
             moveIfDue(flight, nowNanos);
             if (present != CodePoints.UNMARKED && flight.sinceSentNanos <= REVIEW_NANOS) {
                 onSteered.accept(nowNanos);
@@ -212,6 +219,9 @@ public final class SocketMarks implements MeterBinder {
             if (next == present || (busy && kept) || nowNanos - barredUntilNanos < 0) {
                 return;
             }
+            if (next != CodePoints.UNMARKED && !renew()) {
+                return;
+            }
             set(next);
             movedNanos = nowNanos;
             if (present == next && (busy || present != CodePoints.UNMARKED)) {
@@ -220,6 +230,11 @@ public final class SocketMarks implements MeterBinder {
             if (present != CodePoints.UNMARKED) {
                 onSteered.accept(nowNanos);
             }
+        }
+
+        private boolean renew() {
+            allowed = socket.renewMark();
+            return allowed;
         }
 
         public void forget() {

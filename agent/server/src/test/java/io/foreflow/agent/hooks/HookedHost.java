@@ -57,10 +57,10 @@ final class HookedHost {
     final SocketMarks marks = new SocketMarks(new CodePoints(2, 1), now -> leaseLeftNanos, now -> {});
     final Session session = new Session(timers, new Pages(), marks::clearAll, this::overheard, ToyCalls::new);
     final ToyCalls calls = (ToyCalls) session.adapter();
+    final Paths paths = new Paths(0, () -> Optional.of(marks), now -> leaseLeftNanos);
     final Hooks hooks;
 
     HookedHost() {
-        Paths paths = new Paths(0, () -> Optional.of(marks), now -> leaseLeftNanos);
         paths.follow(TOPOLOGY);
         Tables tables = Tables.ofThisHost(session, timers, new Pages(), true, new SimpleMeterRegistry());
         hooks = new Hooks(session, timers, paths, tables, HEAP_BYTES, () -> coreWaitNanos);

@@ -7,6 +7,8 @@ import io.foreflow.agent.marks.SocketMarks.Flight;
 import io.foreflow.agent.marks.TcpInfoReader;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Rate;
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.linux.SocketDiagnostics;
 import java.io.IOException;
@@ -14,8 +16,11 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steers a real connection, whose server's end stands for one in a hooked server. */
 class HookedMarksTest {
@@ -47,7 +52,7 @@ class HookedMarksTest {
     void aPlacedFetchIsMarkedUntilTheLeaseLapses() {
         steer(remote);
         assertThat(server.marks).containsExactly(ITS_MARK);
-        assertThat(server.nextRenewal().marksMillis()).isEqualTo(90);
+        assertThat(server.nextRenewal().marksMillis()).isEqualTo(60);
 
         host.leaseLeftNanos = -1;
         host.session.lapsed(host.timers.nanoTime());
@@ -76,6 +81,36 @@ class HookedMarksTest {
         server.agent.marked(1, 0);
         host.timers.passMillis(300);
         assertThat(server.marks).containsExactly(ITS_MARK, 0, ITS_MARK);
+    }
+
+    @Test
+    void aPausedServersOldMarkIsNotRenewedUnderTheNextLease() {
+        steer(remote);
+        server.agent.marked(1, ITS_MARK);
+        host.marks.clearAll();
+
+        host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, 1, 0));
+        host.timers.passMillis(300);
+        assertThat(server.marks).containsExactly(ITS_MARK, 0);
+
+        server.agent.marked(1, 0);
+        host.timers.passMillis(50);
+        assertThat(server.marks).containsExactly(ITS_MARK, 0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aMarkComesOffWhenEitherHostRetires(int retired) {
+        steer(remote);
+        server.agent.marked(1, ITS_MARK);
+
+        List<Topology.Host> hosts = List.of(
+                new Topology.Host("h0", "127.0.0.1", 0, retired == 0),
+                new Topology.Host("h1", "127.0.0.2", 1, retired == 1));
+        host.paths.follow(new Topology(2, new Rate(1000), new Rate(1000), 1, hosts));
+        host.timers.passMillis(50);
+
+        assertThat(server.marks).containsExactly(ITS_MARK, 0);
     }
 
     @Test

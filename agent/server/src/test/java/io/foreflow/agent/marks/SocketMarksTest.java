@@ -21,6 +21,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     private final SocketMarks.Mark mark = marks.on(this);
     private Flight flight = FLOWING;
     private int dscp;
+    private boolean renewable = true;
     /** Monotonic clocks may be negative. */
     private long nowNanos = -5000 * MILLI;
 
@@ -32,6 +33,11 @@ class SocketMarksTest implements SocketMarks.Socket {
     @Override
     public boolean isMarkable() {
         return true;
+    }
+
+    @Override
+    public boolean renewMark() {
+        return renewable;
     }
 
     @Override
@@ -50,6 +56,22 @@ class SocketMarksTest implements SocketMarks.Socket {
 
         assertThat(dscp).isEqualTo(38);
         assertThat(steered).containsExactly(nowNanos);
+    }
+
+    @Test
+    void aSocketHasAMarkOnlyWhileSomethingWouldEndIt() {
+        renewable = false;
+        steer(1, 0);
+        pass(100);
+        assertThat(dscp).isZero();
+
+        renewable = true;
+        pass(25);
+        assertThat(dscp).isEqualTo(1);
+
+        renewable = false;
+        pass(25);
+        assertThat(dscp).isZero();
     }
 
     @Test

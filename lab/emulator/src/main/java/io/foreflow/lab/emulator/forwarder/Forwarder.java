@@ -22,6 +22,7 @@ import io.netty.channel.socket.SocketChannel;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,7 @@ public final class Forwarder implements AutoCloseable {
     private final LeafLink link;
     private final SocketDiagnostics sockets = new SocketDiagnostics();
     private final Map<String, ServerSplice> byClient = new HashMap<>();
+    private final Map<Integer, ExpiringMarks> marksByPort = new HashMap<>();
     private final SlowFlows<ServerSplice> slowFlows =
             new SlowFlows<>(ServerSplice::isHeldBack, splice -> splice.tunnel.rehash());
 
@@ -52,7 +54,9 @@ public final class Forwarder implements AutoCloseable {
         this.host = host;
         this.history = history;
         int windowBytes = (int) config.window().bytes();
-        // It holds no lease: a hook takes its marks off when the agent's ends.
+        config.ports()
+                .forEach(port -> marksByPort.computeIfAbsent(port, own -> new ExpiringMarks(addressOf(host, own))));
+        // It holds no lease, and knows only marks.
         link = new LeafLink(
                 network,
                 loop,
@@ -107,6 +111,7 @@ public final class Forwarder implements AutoCloseable {
     public void close() {
         loop.execute(link::close);
         Network.stop(loop);
+        marksByPort.values().forEach(ExpiringMarks::close);
     }
 
     private void listen(int to, int port) {
@@ -141,10 +146,14 @@ public final class Forwarder implements AutoCloseable {
         InetSocketAddress server = (InetSocketAddress) toServer.remoteAddress();
         InetSocketAddress own = (InetSocketAddress) toServer.localAddress();
         boolean rehashes = config.rehashSlowFlows() && topology.rackOf(clientHost) != topology.rackOf(host);
+        ExpiringMarks marks = Objects.requireNonNull(marksByPort.get(server.getPort()));
         ServerSplice splice = new ServerSplice(
                 toServer.pipeline().get(SocketEnd.class),
                 client,
-                () -> sockets.dscp(server, own),
+                () -> {
+                    int dscp = sockets.dscp(server, own);
+                    return dscp != 0 && marks.allows(own.getPort()) ? dscp : 0;
+                },
                 topology.spines(),
                 rehashes ? Optional.of(slowFlows) : Optional.empty());
         byClient.put(PacedSend.nameOf(own), splice);
@@ -175,6 +184,7 @@ public final class Forwarder implements AutoCloseable {
     }
 
     private void recordMarks() {
+        marksByPort.values().forEach(ExpiringMarks::readRenewals);
         counts().takeSteered()
                 .ifPresent(run -> history.record(
                         "sent_marked",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.CodePoints;
+import io.foreflow.common.model.MarkRenewal;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.CloseOnError;
@@ -25,6 +26,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.StandardProtocolFamily;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,6 +116,21 @@ class ForwarderTest {
             assertThat(routeWith(new CodePoints(SPINES, 5).of(0, 0), served, client))
                     .containsExactly(1, 0);
             assertThat(routeWith(CodePoints.UNMARKED, served, client)).containsExactly(Steering.HASHED, 0);
+        }
+    }
+
+    @Test
+    void aMarkThatItsAgentNoLongerRenewsSteersNothing() throws IOException {
+        try (Socket client = dial();
+                Socket served = server.accept();
+                DatagramChannel agent = DatagramChannel.open()) {
+            MarkRenewal old = new MarkRenewal(port, served.getPort(), 100, System.nanoTime() - 100_000_000);
+            agent.send(ByteBuffer.wrap(old.bytes()), server.getLocalSocketAddress());
+            assertThat(routeWith(1, served, client)).containsExactly(Steering.HASHED, 0);
+
+            MarkRenewal fresh = new MarkRenewal(port, served.getPort(), 60_000, System.nanoTime());
+            agent.send(ByteBuffer.wrap(fresh.bytes()), server.getLocalSocketAddress());
+            assertThat(routeWith(1, served, client)).containsExactly(1, 0);
         }
     }
 

@@ -55,6 +55,7 @@ public final class FabricOption {
         command.add(command.indexOf("lab") + 2, "-Dio.netty.machineId=00:00:00:00:00:01");
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
         builder.environment().put(INSIDE_VARIABLE, "1");
+        builder.environment().put("FOREFLOW_MARK_EXPIRY", "off");
         builder.environment().put("PATH", Shell.PATH);
         return Processes.awaitEnd(builder.start());
     }

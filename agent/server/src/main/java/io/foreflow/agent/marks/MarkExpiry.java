@@ -1,0 +1,102 @@
+package io.foreflow.agent.marks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.foreflow.common.Chores;
+import io.foreflow.common.Processes;
+import io.foreflow.common.model.MarkRenewal;
+import io.foreflow.linux.FilteredDatagrams;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Inet4Address;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Gives marks an end that Linux itself keeps, since a paused or dead server's sockets go on sending, and no other process can change
+ * them. Loading the rules of {@code expire-marks.sh} takes root, and renewing a mark does not. See journal/expiring-marks.md.
+ */
+public final class MarkExpiry {
+    public static final String FIX =
+            "install nftables, and run 'agent/expire-marks USER' of the release as root, with the agent's user";
+
+    // The script has a rule for each length.
+    private static final int STEP_MILLIS = 10;
+    private static final int MILLIS_MAX = 160;
+
+    private static final long RETRY_SECONDS = 5;
+
+    private static final InetSocketAddress RULES = new InetSocketAddress("127.70.70.70", 9);
+
+    /** The rules let this pass, which a firewall that drops everything would not. */
+    private static final byte[] NO_RENEWAL = new MarkRenewal(0, 0, MILLIS_MAX + 1, 0).bytes();
+
+    /**
+     * Steers with no rules, so that a paused or dead server's marks stay. It is for user namespaces, as under the lab's kernel
+     * routers, where Linux may refuse the rules.
+     */
+    private static final boolean IS_WAIVED = "off".equals(System.getenv("FOREFLOW_MARK_EXPIRY"));
+
+    private final FilteredDatagrams datagrams = new FilteredDatagrams();
+    private final ScheduledExecutorService loader = Chores.thread("mark-rules");
+    private final Runnable load = Chores.guarded("Loading the rules that end marks", MarkExpiry::load);
+    private final AtomicBoolean triedLately = new AtomicBoolean();
+
+    /** Lets a connection's packets keep their mark for so long, or up to 10 ms more. If it fails, nothing would end that mark. */
+    public boolean renew(InetSocketAddress server, InetSocketAddress client, int millis) {
+        int steps = (Math.min(millis, MILLIS_MAX) + STEP_MILLIS - 1) / STEP_MILLIS;
+        if (tell(server, client, steps * STEP_MILLIS)) {
+            return true;
+        }
+        loadSoon();
+        return false;
+    }
+
+    /** At once, whether or not the server runs. */
+    public void end(InetSocketAddress server, InetSocketAddress client) {
+        tell(server, client, 0);
+    }
+
+    public boolean works() {
+        return isTaken(new MarkRenewal(0, 0, 0, 0));
+    }
+
+    private boolean tell(InetSocketAddress server, InetSocketAddress client, int millis) {
+        MarkRenewal renewal = new MarkRenewal(server.getPort(), client.getPort(), millis, System.nanoTime());
+        if (server.getAddress() instanceof Inet4Address own && own.isLoopbackAddress()) {
+            // Loopback leads to no switch. In the lab, whatever stands for the host's network listens there.
+            datagrams.isDropped(renewal.bytes(), server);
+            return true;
+        }
+        return isTaken(renewal);
+    }
+
+    private boolean isTaken(MarkRenewal renewal) {
+        return IS_WAIVED || (datagrams.isDropped(renewal.bytes(), RULES) && !datagrams.isDropped(NO_RENEWAL, RULES));
+    }
+
+    /** An agent that has the right loads the rules itself. Any other logs what to do. */
+    private void loadSoon() {
+        if (!triedLately.getAndSet(true)) {
+            loader.execute(load);
+            loader.schedule(() -> triedLately.set(false), RETRY_SECONDS, SECONDS);
+        }
+    }
+
+    private static void load() throws IOException {
+        try (InputStream in = requireNonNull(MarkExpiry.class.getResourceAsStream("expire-marks.sh"))) {
+            String script = new String(in.readAllBytes(), UTF_8);
+            Process shell = new ProcessBuilder("sh", "-c", script, "expire-marks", System.getProperty("user.name"))
+                    .redirectErrorStream(true)
+                    .start();
+            String said = new String(shell.getInputStream().readAllBytes(), UTF_8);
+            if (Processes.awaitEnd(shell) != 0) {
+                throw new IOException("no connection is marked without them ("
+                        + said.lines().findFirst().orElse("") + "). Fix: " + FIX);
+            }
+        }
+    }
+}
