@@ -73,11 +73,8 @@ record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
         recording
                 .all("epoch_accepted")
                 .forEach(event -> checkCurrent(event, event.atUs(), "accepted a message", termByTime));
-        // A mark bears no epoch, and a machine that wakes sends with its old ones until its hooks have run. The
-        // fallback bounds that.
-        FallbackCheck.DEEDS.forEach((name, deed) -> recording.all(name).stream()
-                .filter(event -> !name.equals(MarkedPackets.EVENT))
-                .forEach(event -> checkCurrent(event, event.number("last_us"), deed, termByTime)));
+        FallbackCheck.DEEDS.forEach((name, deed) ->
+                recording.all(name).forEach(event -> checkCurrent(event, event.number("last_us"), deed, termByTime)));
     }
 
     private void checkCurrent(HistoryEvent event, long atUs, String deed, NavigableMap<Long, Long> termByTime) {

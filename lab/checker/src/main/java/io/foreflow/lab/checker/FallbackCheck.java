@@ -11,9 +11,6 @@ import java.util.function.ToLongFunction;
 final class FallbackCheck {
     static final long LIMIT_US = 200_000;
 
-    /** A mark that is later than this was left on, and was not merely waiting for its hook to get a core. */
-    private static final long STARVED_HOOK_LIMIT_US = 1_000_000;
-
     /** The events in which an agent acts on a leader's word, from {@code first_us} to {@code last_us}. */
     static final Map<String, String> DEEDS = new TreeMap<>(Map.of(
             "steered",
@@ -170,15 +167,6 @@ final class FallbackCheck {
 
     private boolean isLate(HistoryEvent steered, long sinceUs, long sentUs, String since) {
         long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered, sinceUs, sentUs);
-        if (lateUs > LIMIT_US
-                && lateUs <= STARVED_HOOK_LIMIT_US
-                && steered.name().equals(MarkedPackets.EVENT)
-                && faults.stream().allMatch(fault -> fault.overlapUs(sinceUs, sentUs) == 0)) {
-            // With no fault, it is the crowded machine that has ended the lease, and that keeps the hook from its core
-            // too.
-            findings.longest("late_mark_max_ms", lateUs);
-            return false;
-        }
         if (lateUs > LIMIT_US) {
             findings.violation(
                     Promise.FALLBACK, steered, "%s %d ms after %s".formatted(describe(steered), lateUs / 1000, since));

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spoils a clean history in one place at a time. */
 class CheckerTest {
@@ -272,24 +271,18 @@ class CheckerTest {
                 .isEqualTo(broken);
     }
 
-    @Test
-    void aLateMarkThatNoFaultCausedIsReportedAsAFigure() throws IOException {
-        Verdict verdict = judgeMarkWithNoFault(250);
-
-        assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.evidence()).containsEntry("late_mark_max_ms", 250.0);
-    }
-
     @ParameterizedTest
-    @CsvSource({"1000, false", "1001, true", "60000, true"})
-    void aMarkThatIsLeftOnBreaksThePromiseWithNoFaultToo(int afterMs, boolean broken) throws IOException {
+    @CsvSource({"200, false", "201, true", "60000, true"})
+    void aHookThatIsMerelySlowBreaksThePromiseWithNoFaultToo(int afterMs, boolean broken) throws IOException {
         assertThat(judgeMarkWithNoFault(afterMs).breaks(Promise.FALLBACK)).isEqualTo(broken);
     }
 
-    @Test
-    @ExpectedToFail(value = "no history shows whether the hook had a core", withExceptions = AssertionError.class)
-    void aHookThatIsMerelySlowBreaksThePromiseWithNoFaultToo() throws IOException {
-        assertThat(judgeMarkWithNoFault(201).breaks(Promise.FALLBACK)).isTrue();
+    @ParameterizedTest
+    @CsvSource({"1499, false", "1501, true"})
+    void aMachineThatWakesSendsNoPacketWithADeposedLeadersMark(int sentMs, boolean broken) throws IOException {
+        String packet = "%1$d forwarder0 sent_marked 'first_us':%1$d000,'last_us':%1$d000".formatted(sentMs);
+
+        assertThat(judge(CLEAN + packet).breaks(Promise.EPOCHS)).isEqualTo(broken);
     }
 
     /** The packet leaves so long after the agent's last answered nonce. */
