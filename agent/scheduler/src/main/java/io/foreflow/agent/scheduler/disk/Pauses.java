@@ -13,6 +13,11 @@ public final class Pauses {
     /** What Linux tells of a device, for all programs together. */
     public interface Watch {
 
+        /** If not, as on Btrfs and ZFS, other readers cannot be seen. */
+        default boolean isCounted() {
+            return true;
+        }
+
         long readBytes();
 
         boolean isReading();
@@ -33,6 +38,9 @@ public final class Pauses {
     /** Those that take this part of the disk's rate get as long as the agent has had. */
     private static final double GOOD_SHARE = 0.25;
 
+    /** Where readers cannot be seen, they get this long whether there are any or not. */
+    private static final long BLIND_NANOS = 250_000_000;
+
     private final @Nullable Watch device;
     private final KernelQueue kernel;
     private final LongConsumer onEnd;
@@ -44,7 +52,7 @@ public final class Pauses {
     private long emptyNanos;
     private boolean isPausing;
 
-    /** A device that cannot be watched gets no pauses. */
+    /** With no watch there is no timer, and so no pause. */
     Pauses(@Nullable Watch device, KernelQueue kernel, LongConsumer onEnd) {
         this.device = device;
         this.kernel = kernel;
@@ -70,7 +78,7 @@ public final class Pauses {
         if (--slices == 0 && turnNanos >= TURN_NANOS && device != null) {
             turnNanos = 0;
             isPausing = true;
-            device.after(LOOK_NANOS, new Pause(device, nowNanos));
+            device.after(device.isCounted() ? LOOK_NANOS : BLIND_NANOS, new Pause(device, nowNanos));
         }
     }
 

@@ -23,6 +23,7 @@ class PausesTest implements Pauses.Watch {
     private long freeNanos;
     private long readBytes;
     private long ownBytes;
+    private boolean isCounted = true;
 
     private final class Run extends Transfer {
         boolean isBegun;
@@ -68,6 +69,15 @@ class PausesTest implements Pauses.Watch {
         pass(20);
 
         assertThat(readBytes - ownBytes).isBetween(450 * MB, 550 * MB);
+    }
+
+    @Test
+    void itGetsAFifthOfADiskThatLinuxDoesNotCount() {
+        isCounted = false;
+        readForEver(128_000, 0);
+        pass(20);
+
+        assertThat(readBytes - ownBytes).isBetween(170 * MB, 230 * MB);
     }
 
     @Test
@@ -132,12 +142,17 @@ class PausesTest implements Pauses.Watch {
 
     @Override
     public long readBytes() {
-        return readBytes;
+        return isCounted ? readBytes : 0;
+    }
+
+    @Override
+    public boolean isCounted() {
+        return isCounted;
     }
 
     @Override
     public boolean isReading() {
-        return freeNanos > nowNanos;
+        return isCounted && freeNanos > nowNanos;
     }
 
     @Override

@@ -7,6 +7,11 @@ import java.util.function.LongConsumer;
 /** Shows a device's counters to the event loop while the agent leaves it to others. They never wait for the disk. */
 record DeviceWatch(Device device, Timers timers) implements Pauses.Watch {
     @Override
+    public boolean isCounted() {
+        return device.stat() != null;
+    }
+
+    @Override
     public long readBytes() {
         return device.readBytes();
     }

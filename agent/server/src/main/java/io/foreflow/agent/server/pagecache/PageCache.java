@@ -37,7 +37,9 @@ public final class PageCache implements Cache {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
 
     private final Int2ObjectMap<DiskPages> disks = new Int2ObjectOpenHashMap<>();
-    private final Map<Device, Drive> drives = new HashMap<>();
+    /** By device, or by disk where that is not known, so that one which hangs stops no other's turns. */
+    private final Map<Object, Drive> drives = new HashMap<>();
+
     private final Timers timers;
     private final long mostBytes;
     private final AtomicLong lostBytes = new AtomicLong();
@@ -64,10 +66,7 @@ public final class PageCache implements Cache {
     @Override
     public CompletableFuture<Long> load(Range range, long delayNanos) {
         DiskPages pages = diskOf(range);
-        if (pages.device().equals(Device.UNKNOWN)) {
-            return load(range);
-        }
-        DiskOrder order = driveOf(pages.device()).order;
+        DiskOrder order = driveOf(pages).order;
         SlicedLoad load = new SlicedLoad(range, pages, order, timers);
         order.add(load, delayNanos, timers.nanoTime());
         return load.ended;
@@ -75,7 +74,7 @@ public final class PageCache implements Cache {
 
     @Override
     public Optional<BlockDisk> tablesOn(long number) {
-        return Device.ifRotating(number).map(device -> new BlockPages(number, driveOf(device)));
+        return Device.ifRotating(number).map(device -> new BlockPages(number, driveOf(device, device)));
     }
 
     @Override
@@ -139,7 +138,7 @@ public final class PageCache implements Cache {
     @Override
     public void write(Range range) {
         DiskPages pages = diskOf(range);
-        pages.write(range.file(), driveOf(pages.device()));
+        pages.write(range.file(), driveOf(pages));
     }
 
     @Override
@@ -154,8 +153,13 @@ public final class PageCache implements Cache {
         tasks.bindTo(metrics);
     }
 
-    private Drive driveOf(Device device) {
-        return drives.computeIfAbsent(device, key -> new Drive(key, new DeviceWatch(key, timers)));
+    private Drive driveOf(DiskPages pages) {
+        Device device = pages.device();
+        return driveOf(device.equals(Device.UNKNOWN) ? pages : device, device);
+    }
+
+    private Drive driveOf(Object key, Device device) {
+        return drives.computeIfAbsent(key, absent -> new Drive(device, new DeviceWatch(device, timers)));
     }
 
     /** Safe from any thread. A merge cannot be held, so its runs are due at once. */
