@@ -12,5 +12,4 @@
 
 **Test.** `DiskPagesTest`.
 
-**Open.** This did not mend the case. Fetches still wait up to 6.7 s at gates that have nothing in flight, and the case's client takes the hook's sign of life for a failure.
-Giving those gates the loop's budget before other disks' guesses left a hold of 5.5 s, and was undone. The cause is not known.
+This did not mend the case, which had [two more causes](many-applications-wait-at-idle-disks.md). Giving gates with waiting fetches the loop's budget before other disks' guesses left a hold of 5.5 s, and was undone.

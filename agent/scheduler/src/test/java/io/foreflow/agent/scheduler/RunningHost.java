@@ -43,11 +43,14 @@ public final class RunningHost extends CacheHost {
         /** All of its files are in the page cache. */
         public boolean cached;
 
+        /** How long the agent or the server then takes over each read. */
+        public long cachedNanos;
+
         private void read(Object stream, long bytes, Runnable ended) {
             long seekNanos = stream == lastStream ? 0 : SEEK_NANOS;
             lastStream = stream;
-            queue.add(
-                    new DiskRead(cached ? 0 : seekNanos + bytes * SECOND / bytesPerSecond, cached ? 0 : bytes, ended));
+            queue.add(new DiskRead(
+                    cached ? cachedNanos : seekNanos + bytes * SECOND / bytesPerSecond, cached ? 0 : bytes, ended));
         }
 
         /** Another program keeps one read of this length in the queue. */
@@ -315,8 +318,8 @@ public final class RunningHost extends CacheHost {
             return;
         }
         loaded.add(range);
-        disks.of(range.output().disk())
-                .read(load, range.sizeBytes(), () -> scheduler.loadEnded(load, Load.Outcome.FROM_DISK, nowNanos));
+        Disk disk = disks.of(range.output().disk());
+        disk.read(load, range.sizeBytes(), () -> scheduler.loadEnded(load, disk.outcome(), nowNanos));
     }
 
     @Override

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class AgentLoop extends SingleThreadIoEventLoop {
     private static final long TURN_NANOS = 2_000_000;
 
+    private static final ThreadLocal<long[]> WORKED_NANOS = ThreadLocal.withInitial(() -> new long[1]);
+
     public final Timers timers = new Guarded();
     public final HookDoor.Loop pipes = new HookPipes();
     private final Consumer<Throwable> failed;
@@ -30,9 +32,15 @@ public final class AgentLoop extends SingleThreadIoEventLoop {
         this.failed = failed;
     }
 
+    /** How long the calling loop's tasks have taken by the clock, with every collection and every wait within them. */
+    static long workedNanos() {
+        return WORKED_NANOS.get()[0];
+    }
+
     @Override
     protected boolean runAllTasks(long unusedNanos) {
-        long endNanos = System.nanoTime() + TURN_NANOS;
+        long begunNanos = System.nanoTime();
+        long nanos = 0;
         boolean ranAny = false;
         do {
             boolean ranTimer = run(pollScheduledTask());
@@ -40,7 +48,9 @@ public final class AgentLoop extends SingleThreadIoEventLoop {
                 break;
             }
             ranAny = true;
-        } while (System.nanoTime() - endNanos < 0);
+            nanos = System.nanoTime() - begunNanos;
+        } while (nanos < TURN_NANOS);
+        WORKED_NANOS.get()[0] += nanos;
         return ranAny;
     }
 

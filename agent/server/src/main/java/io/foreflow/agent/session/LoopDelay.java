@@ -8,18 +8,22 @@ import java.util.function.LongSupplier;
  * get through. Only that loop may ask.
  */
 public final class LoopDelay implements LongSupplier {
-    /** A loop that sleeps for less of its time is behind. Collections count as sleep. */
+    /** A loop that sleeps for less of its time is behind. */
     private static final double SLEEP_SHARE_MIN = 0.15;
 
     private final LongSupplier clockNanos;
+    private final LongSupplier workingNanos;
     private final LongSupplier runningNanos;
     private final LongSupplier coreWaitNanos;
     private long lookedNanos;
+    private long workedNanos;
     private long ranNanos;
     private long waitedNanos;
     private long behindNanos;
 
-    LoopDelay(LongSupplier clockNanos, LongSupplier runningNanos, LongSupplier coreWaitNanos) {
+    LoopDelay(
+            LongSupplier clockNanos, LongSupplier workingNanos, LongSupplier runningNanos, LongSupplier coreWaitNanos) {
+        this.workingNanos = workingNanos;
         this.clockNanos = clockNanos;
         this.runningNanos = runningNanos;
         this.coreWaitNanos = coreWaitNanos;
@@ -27,7 +31,8 @@ public final class LoopDelay implements LongSupplier {
     }
 
     public static LoopDelay ofCallingThread() {
-        return new LoopDelay(System::nanoTime, ProcessState::runningNanos, ProcessState::coreWaitNanos);
+        return new LoopDelay(
+                System::nanoTime, AgentLoop::workedNanos, ProcessState::runningNanos, ProcessState::coreWaitNanos);
     }
 
     @Override
@@ -35,9 +40,13 @@ public final class LoopDelay implements LongSupplier {
         long nanos = clockNanos.getAsLong() - lookedNanos;
         long moreRanNanos = runningNanos.getAsLong() - ranNanos;
         long moreWaitedNanos = coreWaitNanos.getAsLong() - waitedNanos;
-        if ((double) (nanos - moreRanNanos - moreWaitedNanos) < SLEEP_SHARE_MIN * (double) nanos) {
-            behindNanos += moreRanNanos;
+        long moreWorkedNanos = workingNanos.getAsLong() - workedNanos;
+        // To Linux a collection looks like sleep, and the loop cannot time its wait for a core on waking.
+        long awakeNanos = Math.max(moreWorkedNanos, moreRanNanos + moreWaitedNanos);
+        if ((double) (nanos - awakeNanos) < SLEEP_SHARE_MIN * (double) nanos) {
+            behindNanos += awakeNanos - moreWaitedNanos;
         }
+        workedNanos += moreWorkedNanos;
         lookedNanos += nanos;
         ranNanos += moreRanNanos;
         waitedNanos += moreWaitedNanos;

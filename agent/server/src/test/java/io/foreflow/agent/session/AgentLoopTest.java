@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,22 @@ class AgentLoopTest {
         });
 
         assertThat(tasksBefore.get()).isZero();
+    }
+
+    /** As in a collection, it neither runs nor waits for a core. */
+    @Test
+    void aLoopWhoseTasksStandStillIsBehind() throws Exception {
+        LoopDelay delay = LoopDelay.ofCallingThread();
+        CompletableFuture<Long> delayNanos = new CompletableFuture<>();
+        loop.timers.execute(() -> {
+            long beforeNanos = delay.getAsLong();
+            new CompletableFuture<>()
+                    .completeOnTimeout(true, 2, TimeUnit.SECONDS)
+                    .join();
+            loop.timers.execute(() -> delayNanos.complete(delay.getAsLong() - beforeNanos));
+        });
+
+        assertThat(delayNanos.get()).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(2));
     }
 
     @Test

@@ -9,10 +9,15 @@ class LoopDelayTest {
     private long nowNanos;
 
     @ParameterizedTest
-    @CsvSource({"50, 0, 0", "30, 30, 30", "10, 70, 70", "95, 0, 95", "60, 40, 100"})
-    void theLoopsOwnWorkCountsOnceItLeavesNoTimeToSleep(int runningPercent, int waitingPercent, int delayPercent) {
+    @CsvSource({"50, 50, 0, 0", "40, 30, 30, 30", "20, 10, 70, 70", "95, 95, 0, 95", "70, 60, 40, 100", "99, 33, 35, 99"
+    })
+    void theLoopsOwnWorkCountsOnceItLeavesNoTimeToSleep(
+            int workingPercent, int runningPercent, int waitingPercent, int delayPercent) {
         LoopDelay delay = new LoopDelay(
-                () -> nowNanos, () -> nowNanos * runningPercent / 100, () -> nowNanos * waitingPercent / 100);
+                () -> nowNanos,
+                () -> nowNanos * workingPercent / 100,
+                () -> nowNanos * runningPercent / 100,
+                () -> nowNanos * waitingPercent / 100);
         for (int second = 0; second < 3; second++) {
             nowNanos += 1_000_000_000;
 

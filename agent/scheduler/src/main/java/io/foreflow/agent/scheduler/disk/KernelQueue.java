@@ -36,6 +36,11 @@ public final class KernelQueue {
 
     private int inFlight;
     private long countedNanos;
+
+    /** When the first of the latest reads ended, if none of those has needed the disk. */
+    private long cachedSinceNanos;
+
+    private boolean isCached;
     private long countedDeviceBytes;
 
     // Fading sums over the time in which reads were in flight.
@@ -60,6 +65,8 @@ public final class KernelQueue {
      */
     public void ended(long sizeBytes, Load.Outcome outcome, long nowNanos) {
         inFlight--;
+        cachedSinceNanos = isCached ? cachedSinceNanos : nowNanos;
+        isCached = outcome != Load.Outcome.FROM_DISK;
         if (outcome == Load.Outcome.FROM_DISK) {
             double moreSeconds = (double) (nowNanos - countedNanos) / 1e9;
             double kept = Math.exp(-moreSeconds / MEMORY_SECONDS);
@@ -70,6 +77,11 @@ public final class KernelQueue {
             countedNanos = nowNanos;
             countedDeviceBytes = allBytes;
         }
+    }
+
+    /** Whether the disk has given nothing to the reads that have ended in so long. */
+    public boolean hasBeenCachedFor(long nanos, long nowNanos) {
+        return isCached && nowNanos - cachedSinceNanos >= nanos;
     }
 
     public double bytesPerSecond() {

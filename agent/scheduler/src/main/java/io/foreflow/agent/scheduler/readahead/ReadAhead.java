@@ -35,6 +35,9 @@ public final class ReadAhead {
     /** With memory for fewer seeks' worth of bytes, runs are too short to pay. */
     private static final int MEMORY_SEEKS_MIN = 4;
 
+    /** No fetch of any size waits longer behind runs that its disk need not read, whatever the host's other disks do. */
+    private static final long CACHED_NANOS = 1_000_000_000L;
+
     private final BlockCache cache;
     private final Inventory inventory;
     private final Gates gates;
@@ -81,7 +84,7 @@ public final class ReadAhead {
     }
 
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        boolean pays = pays(disk) && !goesFirst(waiter);
+        boolean pays = pays(disk) && !goesFirst(waiter, nowNanos);
         for (int i = 0; pays && i < policies.size(); i++) {
             Block range = policies.get(i).propose(disk, waiter, nowNanos);
             // Only a critical reducer's block is worth its memory however long it is.
@@ -99,7 +102,7 @@ public final class ReadAhead {
      * that are running may make that queue long.
      */
     public @Nullable Block proposeMore(int disk, @Nullable Read waiter, boolean isQueueShort, long nowNanos) {
-        if (!pays(disk) || goesFirst(waiter)) {
+        if (!pays(disk) || goesFirst(waiter, nowNanos)) {
             return null;
         }
         Block range = gates.of(disk).cut(localReducers.propose(disk, waiter, nowNanos));
@@ -109,8 +112,11 @@ public final class ReadAhead {
     }
 
     /** Fetches wait behind runs to save seeks. While loads find their pages there, they would only wait for the loop. */
-    private boolean goesFirst(@Nullable Read waiter) {
-        return waiter != null && cache.haveLoadsBeenCached() && loadsFirst(waiter);
+    private boolean goesFirst(@Nullable Read waiter, long nowNanos) {
+        return waiter != null
+                && ((cache.haveLoadsBeenCached() && loadsFirst(waiter))
+                        || (nowNanos - waiter.arrivedNanos >= CACHED_NANOS
+                                && gates.of(waiter.output.disk).kernel.hasBeenCachedFor(CACHED_NANOS, nowNanos)));
     }
 
     /** Even on flash, the kernel's own read-ahead would bring far more than a small block. */

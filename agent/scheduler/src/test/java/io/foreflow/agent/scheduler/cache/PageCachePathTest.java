@@ -167,6 +167,22 @@ class PageCachePathTest {
     }
 
     @Test
+    void noFetchWaitsBehindRunsThatAreCachedWhileOtherDisksAreRead() {
+        host.memoryBytes = 20_000 * MB;
+        host.disks.of(0).cached = true;
+        host.disks.of(0).cachedNanos = 2_000_000;
+        List<MapOutput> outputs = IntStream.range(0, 20_000)
+                .mapToObj(map -> host.write(0, map % 2, 20, at -> 20_000))
+                .toList();
+        host.launch(outputs.get(0), 0, 20);
+        host.run(2);
+        Reader reader = host.new Reader(FAST);
+        IntStream.rangeClosed(1, 5).forEach(at -> reader.ask(new Block(outputs.get(20_000 - 2 * at), 0, 1), 0));
+
+        assertThat(host.runUntil(reader::isDone, 5)).as("%s", host).isTrue();
+    }
+
+    @Test
     void slowReadersThatAnIdleDiskLetInAreReadInRunsIfTheyAllSpeedUp() {
         host.memoryBytes = 20 * MB;
         MapOutput output = host.write(0, 0, 12, at -> 500 * MB);
