@@ -16,5 +16,5 @@ On f8a86fc8 both forms fail for Spark, when the data vanishes. The long form als
 
 - Each side has one disk, so nothing is said of a hung disk's neighbours.
 - Spark's indexes are in its memory. Without them plain Spark fails a fetch for good too.
-- A DataNode gives up a block that it cannot find, with or without the hook. Both sides then fail reads, and the test does not compare how many. The hooked side mostly failed more of 12, at worst 12 against 6.
-  A likely cause is that a held read opens its block later.
+- A DataNode gives up a block that it cannot find, with or without the hook. Both sides then fail reads, and the test does not compare how many.
+  Counting them showed that [a held read opened its block late](bugs/held-read-opens-block-late.md).

@@ -10,4 +10,4 @@ For a written block it could have changed what the DataNode reported, had a reco
 
 **Fix.** [The hook touches no file](../hook-touches-no-block.md), and passes Hadoop no object of Hadoop's to change.
 
-**Tests.** `DataNodeIT.aReadIsToldOfWithNoLookAtItsDisk`, and `DataNodeTest` for the agent's half.
+**Tests.** `DataNodeIT.theHookHasNoCodeThatCouldLookAtABlocksFile`, and `DataNodeTest` for the agent's half.

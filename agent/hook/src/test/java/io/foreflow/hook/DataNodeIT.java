@@ -9,12 +9,17 @@ import io.foreflow.hook.protocol.Events.Reason;
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.MockAgent.Event;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -108,18 +113,35 @@ class DataNodeIT extends OnHost {
                 .isEqualTo(FILE_BYTES - 8);
     }
 
-    /** Whatever looked at the files would find none. */
     @Test
-    void aReadIsToldOfWithNoLookAtItsDisk() throws Exception {
+    void aHeldReadEndsThoughItsBlockHasGoneMeanwhile() throws Exception {
         host.startHdfs("write", "range:0:5000000");
         MockAgent agent = host.agent();
         BlockCall block = write(agent);
+        Future<String> read = step();
+        long stream = agent.awaitHeard("asked", 1).get(0).number(0);
+
         Files.move(Path.of(block.file).getParent(), home.resolve("away"));
+        agent.orders().release(stream, Orders.ALL);
 
-        var unused = step();
+        assertThat(read.get()).isEqualTo("right");
+    }
 
-        assertThat(BlockCall.decode(agent.awaitHeard("opened", 1).get(0).call()).file)
-                .isEqualTo(block.file);
+    /** A hung disk would stop whatever did, and a mapping would stop the whole JVM. */
+    @Test
+    void theHookHasNoCodeThatCouldLookAtABlocksFile() throws Exception {
+        StringWriter code = new StringWriter();
+        try (Stream<Path> classes = Files.list(Path.of("target/classes/io/foreflow/hook/hdfs"))) {
+            String[] arguments = Stream.concat(Stream.of("-c", "-p"), classes.map(Path::toString))
+                    .toArray(String[]::new);
+            ToolProvider.findFirst("javap").orElseThrow().run(new PrintWriter(code), new PrintWriter(code), arguments);
+        }
+
+        assertThat(Pattern.compile("Method (java/(nio/|io/File|io/RandomAccessFile)[^:]*)")
+                        .matcher(code.toString())
+                        .results()
+                        .map(call -> call.group(1)))
+                .containsOnly("java/io/File.getAbsolutePath");
     }
 
     @Test

@@ -2,11 +2,12 @@ package io.foreflow.hook.hdfs;
 
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.LLOAD;
-import static org.objectweb.asm.Opcodes.NEW;
 
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,9 +28,10 @@ public final class DataNodePatch extends ClassVisitor {
     private static final String NODE = PACKAGE + "DataNode";
     private static final String CONNECTION = PACKAGE + "DataXceiver";
     private static final String SENDER = PACKAGE + "BlockSender";
+    private static final String DATASET = PACKAGE + "fsdataset/impl/FsDatasetImpl";
 
     /** The DataNode itself comes first. */
-    public static final List<String> CLASSES = Arrays.asList(NODE, CONNECTION, SENDER);
+    public static final List<String> CLASSES = Arrays.asList(NODE, CONNECTION, SENDER, DATASET);
 
     private static final String TAKES_BLOCK = "(Lorg/apache/hadoop/hdfs/protocol/ExtendedBlock;";
     private static final String TAKES_READ =
@@ -60,6 +62,8 @@ public final class DataNodePatch extends ClassVisitor {
             return new AroundSender(code);
         } else if (method.startsWith(SENDER + ".manageOsCache(")) {
             return new AtReadAhead(code);
+        } else if (method.startsWith(DATASET + ".finalizeReplica(")) {
+            return new AtFinish(code);
         }
         return method.startsWith(NODE + ".closeBlock" + TAKES_BLOCK) ? new AtClose(code) : code;
     }
@@ -84,26 +88,15 @@ public final class DataNodePatch extends ClassVisitor {
         code.visitMethodInsn(INVOKESTATIC, Type.getInternalName(DataNodeSites.class), site, type, false);
     }
 
-    /** A sender is made once the client's token has been checked, and a {@code finally} closes it. */
+    /**
+     * A sender is made once the client's token has been checked, and a {@code finally} closes it. It has opened the block's files
+     * before the read is held, so nothing that happens to their names meanwhile can fail the read.
+     */
     private final class AroundSender extends MethodVisitor {
         private boolean hasBegun;
 
         AroundSender(MethodVisitor code) {
             super(ASM9, code);
-        }
-
-        @Override
-        public void visitTypeInsn(int opcode, String type) {
-            super.visitTypeInsn(opcode, type);
-            if (opcode == NEW && type.equals(SENDER)) {
-                pushField(mv, "datanode", "L" + NODE + ";");
-                mv.visitVarInsn(ALOAD, 1);
-                mv.visitVarInsn(ALOAD, 3);
-                mv.visitVarInsn(LLOAD, 4);
-                mv.visitVarInsn(LLOAD, 6);
-                call(mv, "readBegins", "(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/String;JJ)V");
-                hasBegun = true;
-            }
         }
 
         @Override
@@ -113,6 +106,15 @@ public final class DataNodePatch extends ClassVisitor {
                 isMade = true;
             }
             super.visitMethodInsn(opcode, of, name, type, isInterface);
+            if (of.equals(SENDER) && name.equals("<init>")) {
+                mv.visitInsn(DUP);
+                pushField(mv, "datanode", "L" + NODE + ";");
+                mv.visitVarInsn(ALOAD, 3);
+                mv.visitVarInsn(LLOAD, 4);
+                mv.visitVarInsn(LLOAD, 6);
+                call(mv, "readBegins", "(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/String;JJ)V");
+                hasBegun = true;
+            }
         }
     }
 
@@ -133,6 +135,23 @@ public final class DataNodePatch extends ClassVisitor {
         }
     }
 
+    /** The dataset returns a finished block under its last name. Asking it for that later would take its lock. */
+    private final class AtFinish extends MethodVisitor {
+        AtFinish(MethodVisitor code) {
+            super(ASM9, code);
+        }
+
+        @Override
+        public void visitInsn(int opcode) {
+            if (opcode == ARETURN) {
+                mv.visitInsn(DUP);
+                call(mv, "finished", "(Ljava/lang/Object;)V");
+                isMade = true;
+            }
+            super.visitInsn(opcode);
+        }
+    }
+
     private final class AtClose extends MethodVisitor {
         AtClose(MethodVisitor code) {
             super(ASM9, code);
@@ -142,8 +161,7 @@ public final class DataNodePatch extends ClassVisitor {
         public void visitCode() {
             super.visitCode();
             mv.visitVarInsn(ALOAD, 0);
-            mv.visitVarInsn(ALOAD, 1);
-            call(mv, "written", "(Ljava/lang/Object;Ljava/lang/Object;)V");
+            call(mv, "written", "(Ljava/lang/Object;)V");
             isMade = true;
         }
     }

@@ -12,6 +12,7 @@ public final class DataNodeSites {
     private static final long LOOK_UP_BYTES = 128 << 10;
 
     private static final ThreadLocal<@Nullable GatedRead> READ = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable Object> FINISHED = new ThreadLocal<>();
 
     private static volatile @Nullable Book book;
 
@@ -21,15 +22,14 @@ public final class DataNodeSites {
         book = jvmsBook;
     }
 
-    public static void readBegins(Object dataNode, Object block, String client, long offset, long length) {
+    public static void readBegins(Object sender, Object dataNode, String client, long offset, long length) {
         readEnds();
         try {
             Book known = requireNonNull(book);
             if (isScheduled(dataNode, known)) {
                 DataNodes nodes = DataNodes.like(dataNode);
-                boolean isLookUp = length < LOOK_UP_BYTES && offset + length < nodes.claimedBytes(block);
-                BlockCall call = isLookUp ? null : nodes.call(dataNode, block, offset, length, client);
-                if (call != null) {
+                BlockCall call = nodes.call(nodes.replicaOf(sender), offset, length, client);
+                if (call != null && (length >= LOOK_UP_BYTES || call.end == call.fileBytes)) {
                     GatedRead read = new GatedRead(known, call);
                     READ.set(read);
                     read.reach(offset);
@@ -66,11 +66,22 @@ public final class DataNodeSites {
         }
     }
 
-    public static void written(Object dataNode, Object block) {
+    /** The dataset's lock is held, so the agent is told later. */
+    public static void finished(Object replica) {
         try {
+            FINISHED.set(replica);
+        } catch (Throwable e) {
+            complain(e);
+        }
+    }
+
+    public static void written(Object dataNode) {
+        try {
+            Object replica = FINISHED.get();
+            FINISHED.remove();
             Book known = requireNonNull(book);
-            BlockCall call = isScheduled(dataNode, known)
-                    ? DataNodes.like(dataNode).call(dataNode, block, 0, Long.MAX_VALUE, "")
+            BlockCall call = replica != null && isScheduled(dataNode, known)
+                    ? DataNodes.like(dataNode).call(replica, 0, Long.MAX_VALUE, "")
                     : null;
             if (call != null) {
                 known.accepted(BlockCall.FRAMEWORK, call.encode(), false);

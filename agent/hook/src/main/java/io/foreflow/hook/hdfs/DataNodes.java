@@ -8,7 +8,7 @@ import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what a DataNode has in memory. It changes nothing, and touches no file. The hook is not linked against Hadoop, whose
+ * Reads what a DataNode has in memory. It changes nothing, takes no lock of the dataset's, and touches no file. The hook is not linked against Hadoop, whose
  * classes may be in any loader.
  */
 final class DataNodes {
@@ -23,14 +23,10 @@ final class DataNodes {
         }
     };
 
-    private final Method dataset;
     private final Method threads;
     private final Field server;
     private final Field threadsMax;
-    private final Method pool;
-    private final Method id;
-    private final Method claimedBytes;
-    private final Method replica;
+    private final Field replica;
     private final Class<?> onDisk;
     private final Method sizeBytes;
     private final Method file;
@@ -38,17 +34,14 @@ final class DataNodes {
 
     private DataNodes(ClassLoader hadoop) throws ReflectiveOperationException {
         Class<?> node = hadoop.loadClass("org.apache.hadoop.hdfs.server.datanode.DataNode");
-        dataset = node.getMethod("getFSDataset");
         threads = node.getMethod("getXceiverCount");
         server = node.getDeclaredField("xserver");
         server.setAccessible(true);
         threadsMax = server.getType().getDeclaredField("maxXceiverCount");
         threadsMax.setAccessible(true);
-        Class<?> block = hadoop.loadClass("org.apache.hadoop.hdfs.protocol.ExtendedBlock");
-        pool = block.getMethod("getBlockPoolId");
-        id = block.getMethod("getBlockId");
-        claimedBytes = block.getMethod("getNumBytes");
-        replica = dataset.getReturnType().getMethod("getReplica", String.class, long.class);
+        replica = hadoop.loadClass("org.apache.hadoop.hdfs.server.datanode.BlockSender")
+                .getDeclaredField("replica");
+        replica.setAccessible(true);
         onDisk = hadoop.loadClass("org.apache.hadoop.hdfs.server.datanode.LocalReplica");
         sizeBytes = onDisk.getMethod("getVisibleLength");
         file = onDisk.getMethod("getBlockFile");
@@ -64,16 +57,13 @@ final class DataNodes {
                 BlockCall.FRAMEWORK, (Integer) threads.invoke(dataNode), threadsMax.getInt(server.get(dataNode)));
     }
 
-    /** How long the client takes the block to be. */
-    long claimedBytes(Object block) throws ReflectiveOperationException {
-        return (Long) claimedBytes.invoke(block);
+    Object replicaOf(Object sender) throws IllegalAccessException {
+        return replica.get(sender);
     }
 
     /** Null if no file of this DataNode's has any of these bytes. */
     @Nullable
-    BlockCall call(Object dataNode, Object block, long start, long lengthBytes, String client)
-            throws ReflectiveOperationException {
-        Object found = replica.invoke(dataset.invoke(dataNode), pool.invoke(block), id.invoke(block));
+    BlockCall call(Object found, long start, long lengthBytes, String client) throws ReflectiveOperationException {
         long fileBytes = onDisk.isInstance(found) ? (Long) sizeBytes.invoke(found) : 0;
         if (start < 0 || start >= fileBytes || lengthBytes <= 0) {
             return null;
