@@ -176,7 +176,7 @@ Most others were matched by their entries and their names, and were not broken a
 | [small-blocks-starve-long-ones](bugs/small-blocks-starve-long-ones.md) | `PageCachePathTest.smallBlocksHoldNoLongOneForAMinute` |
 | [overdue-fetch-holds-connection](bugs/overdue-fetch-holds-connection.md) | `FetchesTest.anOverdueFetchKeepsNoOtherFromAnIdleDiskAndGoesAsSoonAsItsOwnHasAPlace` |
 | [hung-disk-locks-a-healthy-one](bugs/hung-disk-locks-a-healthy-one.md) | `PageCachePathTest.fetchesBehindAHungDiskKeepNoOtherJobFromAHealthyOne` |
-| [k7-deleted-shuffle-closes-busy-connection](bugs/k7-deleted-shuffle-closes-busy-connection.md) | `FetchesIT.aFileThatIsDeletedDuringAHoldFailsNoOtherFetch` |
+| [k7-deleted-shuffle-closes-busy-connection](bugs/k7-deleted-shuffle-closes-busy-connection.md) | `MissingFilesIT.aFileThatIsDeletedDuringAHoldFailsNoOtherFetch` |
 | [memory-limit-passed](bugs/memory-limit-passed.md) | `PageCachePathTest.blocksThatAreAskedForStayWithinTheMemory` |
 | [vanished-host-keeps-socket](bugs/vanished-host-keeps-socket.md) | `LeaksIT.heapThreadsAndDescriptorsStayLevel` |
 | [k15-one-job-takes-all-watches](bugs/k15-one-job-takes-all-watches.md) | `TreeWatcherTest.oneApplicationsDirectoriesLeaveRoomForTheNext` |

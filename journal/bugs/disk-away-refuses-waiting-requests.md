@@ -4,7 +4,7 @@
 
 **Cause.** That fix made requests wait for their socket. Spark then looked their indexes up during the outage, and refused them itself. A hold can do the same.
 
-**Fix.** Requests wait for their socket only if the server has a limit on chunks. If Spark refuses one that has waited for 200 ms, for a file that is not known to be deleted, the hook closes the connection, and the client tries again.
-For two minutes, only requests from before the first such refusal count, so a lasting fault takes one retry from the connection's other fetches, and not all. A second outage within that time gets no such help.
+**Fix.** [A held block is looked up when its request comes](../looking-up-on-arrival.md). A first fix closed the connection at the first such refusal in two minutes, which gave a second outage no help.
+Under TLS or `spark.shuffle.io.lazyFD=false`, Spark also refused a held fetch whose data file it could not open. The hook now closes the connection for that too.
 
-**Test.** `FetchesIT.aFetchThatWaitedUntilItsIndexWasAwayIsRetriedOnce`.
+**Test.** `MissingFilesIT.everyOutageFailsHeldFetchesInTheWayThatIsRetried`.

@@ -6,6 +6,6 @@
 
 **Cause.** [The hook](disk-away-refuses-waiting-requests.md) takes the first refusal of a request that has waited for an outage.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** [A held block is looked up when its request comes](../looking-up-on-arrival.md). The hook no longer reads refusals, or remembers faults.
 
-**Test.** None yet.
+**Test.** `MissingFilesIT.aDroppedPartitionFailsAloneAndALaterOutageIsStillRetried`.

@@ -6,6 +6,6 @@
 
 **Cause.** [The hook](disk-away-refuses-waiting-requests.md) keeps one time for the start of a fault on the whole server, and the harmless miss sets it.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** [A held block is looked up when its request comes](../looking-up-on-arrival.md). The hook no longer reads refusals, or remembers faults.
 
-**Test.** None yet.
+**Test.** `MissingFilesIT.aDroppedPartitionFailsAloneAndALaterOutageIsStillRetried`.

@@ -6,6 +6,6 @@
 
 **Cause.** [Pacing](../one-answer-at-a-time.md) delays Spark's look-up into the outage. [The fix for that](disk-away-refuses-waiting-requests.md) does not know Spark's words for a missing stream.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** [A held block is looked up when its request comes](../looking-up-on-arrival.md). The hook no longer reads refusals, or remembers faults.
 
-**Test.** None yet.
+**Test.** `MissingFilesIT.aDroppedPartitionFailsAloneAndALaterOutageIsStillRetried`.

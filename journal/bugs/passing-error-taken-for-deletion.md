@@ -5,10 +5,7 @@
 **Cause.** The hook refuses a fetch whose file was deleted, since Spark would close a connection that other tasks share. It took any failure of `File.exists` for a deletion.
 Spark's client tries again after a closed connection, and never after a refusal.
 
-**Fix.** A file counts as deleted only if its own directory can be searched, and lacks it. For anything else the hook leaves Spark's answer alone.
-While an agent asks for holds, the look also covers requests that were never held. It is still made on the server's thread, which would open the same path.
+**Fix.** A fetch is refused at once only if its file's own directory can be searched, and lacks it. [A deleted directory](../looking-up-on-arrival.md#a-deleted-directory) is waited for first. Anything else closes the connection.
+The hook looks only after Spark has failed to open the file.
 
-**The cost is a part of the promise that a deleted file fails only its own fetch.** Before, that held when the file's directory was deleted too. Now Spark closes the connection then, and its other fetches are retried,
-as without the hook. No path can tell that from a disk that is away. `FetchesIT.aHeldFetchWhoseDirectoryWasDeletedLeavesItsConnectionOpen` shows it, and is expected to fail.
-
-**Tests.** `FetchesIT.aDiskThatIsAwayFailsAHeldFetchInTheWayThatIsRetried` and `aFileThatIsDeletedWhileItsAnswerWaitsForTheSocketFailsNoOtherFetch`.
+**Tests.** `MissingFilesIT.aDiskThatIsAwayFailsAHeldFetchInTheWayThatIsRetried`, `aHeldFetchWhoseDirectoryWasDeletedLeavesItsConnectionOpen` and `aFileThatIsDeletedWhileItsAnswerWaitsForTheSocketFailsNoOtherFetch`.

@@ -4,6 +4,6 @@
 
 **Cause.** Spark counts the answers that its sockets have yet to take. Its disks keep that count low. The agent read ahead and then released thousands of requests at once, as did a lapse.
 
-**Fix.** [The hook gives Spark one request of a connection at a time](../one-answer-at-a-time.md).
+**Fix.** [A scheduled connection's answers wait in the hook](../one-answer-at-a-time.md), and count against its budget in place of Spark's limit.
 
-**Tests.** `FetchesIT.requestsThatGoTogetherStayUnderTheServersLimitOnChunks` and `slowReadersNearTheLimitOnChunksDelayNoOtherConnection`.
+**Tests.** `FetchesIT.requestsThatGoTogetherStayUnderTheServersLimitOnChunks`, `moreFullSocketsThanTheLimitOnChunksCloseNoConnection` and `slowReadersNearTheLimitOnChunksDelayNoOtherConnection`.

@@ -86,13 +86,7 @@ class EncryptionIT extends OnHost {
                         "spark.network.crypto.cipher",
                         protection.equals("aes") ? "AES/CTR/NoPadding" : "AES/GCM/NoPadding");
             }
-            case "tls" -> {
-                settings.put("spark.ssl.rpc.enabled", "true");
-                String store = host.keyStore();
-                List.of("keyStore", "trustStore").forEach(name -> settings.put("spark.ssl.rpc." + name, store));
-                List.of("keyStorePassword", "keyPassword", "trustStorePassword")
-                        .forEach(name -> settings.put("spark.ssl.rpc." + name, "password"));
-            }
+            case "tls" -> settings.putAll(host.tlsSettings());
             default -> {}
         }
         return settings;

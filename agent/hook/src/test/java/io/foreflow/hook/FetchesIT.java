@@ -3,9 +3,7 @@ package io.foreflow.hook;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.rig.Line;
 import io.foreflow.hook.rig.MockAgent;
@@ -15,10 +13,8 @@ import io.foreflow.hook.rig.Shuffle;
 import io.foreflow.hook.rig.Shuffle.Fetch;
 import io.foreflow.hook.rig.Wiretap;
 import io.foreflow.linux.Libc;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,8 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -103,102 +97,6 @@ class FetchesIT extends OnHost {
                 .hasSize(60);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aFileThatIsDeletedDuringAHoldFailsNoOtherFetch(Line line) throws Exception {
-        Shuffle kept = host.start(line).shuffle(0, 20, 2, 1000);
-        Shuffle doomed = host.shuffle(1, 2, 3, 1000);
-        Reducer reducer = host.reducer();
-        // The server now has its indexes in memory, so it will not notice the deletion until it sends.
-        doomed.fetch(reducer, 2).awaitEveryByte();
-        MockAgent agent = host.agent();
-        List<Fetch> failing = List.of(doomed.fetch(reducer, 0), doomed.fetchToDisk(reducer, 1));
-        List<Fetch> others = List.of(kept.fetch(reducer, 0), kept.fetchToDisk(reducer, 1));
-        agent.awaitHeard("asked", 44);
-
-        for (int map = 0; map < 2; map++) {
-            Files.delete(doomed.file(map, "data"));
-            Files.delete(doomed.file(map, "index"));
-        }
-        agent.holding(false);
-
-        for (Fetch fetch : others) {
-            fetch.awaitEveryByte();
-        }
-        for (Fetch fetch : failing) {
-            fetch.blocks().forEach(block -> block.exceptionally(failure -> null).join());
-        }
-        long refused = agent.awaitHeard("answered", 44).stream()
-                .filter(answer -> answer.number(2) == Events.FAILED)
-                .count();
-        assertThat(failing.stream().flatMap(fetch -> fetch.blocks().stream()))
-                .filteredOn(CompletableFuture::isCompletedExceptionally)
-                .hasSize((int) refused)
-                .allSatisfy(block -> assertThatThrownBy(block::get).hasMessageContaining("FileNotFoundException"));
-        assertThat(agent.heard("disconnected")).isEmpty();
-    }
-
-    /** Spark's client tries again after an {@code IOException}, and after nothing else. */
-    @ParameterizedTest
-    @EnumSource
-    void aDiskThatIsAwayFailsAHeldFetchInTheWayThatIsRetried(Line line) throws Exception {
-        Shuffle shuffle = host.start(line).shuffle(0, 1, 2, 1000);
-        Reducer reducer = host.reducer();
-        shuffle.fetch(reducer, 1).awaitEveryByte();
-        MockAgent agent = host.agent();
-        Path away = Files.move(shuffle.executor(), home.resolve("away"));
-
-        Fetch fetch = shuffle.fetch(reducer, 0);
-        agent.awaitHeard("asked", 1);
-        agent.holding(false);
-
-        assertThatThrownBy(fetch::awaitEveryByte)
-                .isInstanceOf(ExecutionException.class)
-                .hasCauseInstanceOf(IOException.class);
-        Files.move(away, shuffle.executor());
-        shuffle.fetch(reducer, 0).awaitEveryByte();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aFileThatIsDeletedWhileItsAnswerWaitsForTheSocketFailsNoOtherFetch(Line line) throws Exception {
-        host.start(line, Map.of(CHUNKS_MAX, "1000"));
-        deleteBehindALongAnswer();
-    }
-
-    @Test
-    @ExpectedToFail(value = "Spark queues the answer, as without the hook", withExceptions = ExecutionException.class)
-    void thatHoldsWithNoLimitOnChunksToo() throws Exception {
-        host.start(Line.SPARK_4);
-        deleteBehindALongAnswer();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aFetchThatWaitedUntilItsIndexWasAwayIsRetriedOnce(Line line) throws Exception {
-        Shuffle large = host.start(line, Map.of(CHUNKS_MAX, "1000")).shuffle(0, 1, 1, 40 << 20);
-        Shuffle late = host.shuffle(1, 1, 1, 1000);
-        MockAgent agent = host.agent();
-        Wiretap wire = host.own(new Wiretap(host.port(), 100_000));
-        Reducer reducer = host.reducer(wire.port(), Map.of());
-        large.fetch(reducer, 0);
-        Fetch waiting = late.fetch(reducer, 0);
-        agent.awaitHeard("asked", 2).forEach(asked -> agent.orders().release(asked.number(0), 0));
-        agent.awaitHeard("heldBack", 1);
-        Thread.sleep(200);
-
-        Files.move(late.executor(), home.resolve("away"));
-        wire.resume();
-
-        agent.awaitHeard("disconnected", 1);
-        assertThatThrownBy(waiting::awaitEveryByte).hasCauseInstanceOf(IOException.class);
-        Fetch retry = late.fetch(host.reducer(), 0);
-        long stream = agent.awaitHeard("asked", 3).get(2).number(0);
-        Thread.sleep(200);
-        agent.orders().release(stream, 0);
-        assertThatThrownBy(retry::awaitEveryByte).hasMessageContaining("Failed to open file");
-    }
-
     @Test
     void slowReadersNearTheLimitOnChunksDelayNoOtherConnection() throws Exception {
         Shuffle large = host.start(Line.SPARK_4, Map.of(CHUNKS_MAX, "4")).shuffle(0, 1, 1, 40 << 20);
@@ -214,47 +112,18 @@ class FetchesIT extends OnHost {
         assertThat(fetch.blocks().get(199).get(30, SECONDS)).isEqualTo(small.block(199, 0));
     }
 
-    private void deleteBehindALongAnswer() throws Exception {
-        Shuffle large = host.shuffle(0, 1, 1, 40 << 20);
-        Shuffle doomed = host.shuffle(1, 1, 1, 1000);
-        Shuffle kept = host.shuffle(2, 1, 1, 1000);
-        MockAgent agent = host.agent();
-        Wiretap wire = host.own(new Wiretap(host.port(), 100_000));
-        Reducer reducer = host.reducer(wire.port(), Map.of());
-        List<Fetch> fetches = List.of(large.fetch(reducer, 0), doomed.fetch(reducer, 0), kept.fetch(reducer, 0));
-        agent.awaitHeard("asked", 3).forEach(asked -> agent.orders().release(asked.number(0), 0));
-        agent.awaitHeard("heldBack", 1);
-        // Orders are obeyed in turn, so by the second of these the releases have been.
-        for (int marks = 1; marks <= 2; marks++) {
-            agent.orders().mark(agent.heard("connected").get(0).number(0), 0);
-            agent.awaitHeard("marked", marks);
+    @ParameterizedTest
+    @EnumSource
+    void moreFullSocketsThanTheLimitOnChunksCloseNoConnection(Line line) throws Exception {
+        Shuffle large = host.start(line, Map.of(CHUNKS_MAX, "2")).shuffle(0, 2, 1, 20 << 20);
+        Shuffle small = host.shuffle(1, 2, 1, 1000);
+        MockAgent agent = host.agent(Duration.ofSeconds(4), Duration.ofMillis(1));
+        for (int slow = 1; slow <= 2; slow++) {
+            large.fetch(host.reducer(host.own(new Wiretap(host.port(), 100_000)).port(), Map.of()), 0);
+            agent.awaitHeard("heldBack", slow);
         }
 
-        Files.delete(doomed.file(0, "data"));
-        wire.resume();
-
-        fetches.get(0).awaitEveryByte();
-        fetches.get(2).awaitEveryByte();
-        assertThatThrownBy(fetches.get(1)::awaitEveryByte).hasMessageContaining("FileNotFoundException");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "no path tells a deleted directory from a disk that is away",
-            withExceptions = AssertionError.class)
-    void aHeldFetchWhoseDirectoryWasDeletedLeavesItsConnectionOpen() throws Exception {
-        Shuffle shuffle = host.start(Line.SPARK_4).shuffle(0, 1, 2, 1000);
-        Reducer reducer = host.reducer();
-        shuffle.fetch(reducer, 1).awaitEveryByte();
-        MockAgent agent = host.agent();
-        Files.delete(shuffle.file(0, "data"));
-        Files.delete(shuffle.file(0, "index"));
-        Files.delete(shuffle.file(0, "data").getParent());
-
-        Fetch fetch = shuffle.fetch(reducer, 0);
-        agent.orders().release(agent.awaitHeard("asked", 1).get(0).number(0), 0);
-
-        assertThatThrownBy(fetch::awaitEveryByte).hasMessageContaining("FileNotFoundException");
+        small.fetch(host.reducer(), 0).awaitEveryByte();
     }
 
     /** Opening a pipe that nobody writes waits as a hung disk does. Spark without the hook stops at once. */

@@ -187,7 +187,7 @@ public final class Book {
         return numbers.incrementAndGet();
     }
 
-    boolean spend(long bytes) {
+    public boolean spend(long bytes) {
         if (spentBytes.addAndGet(bytes) <= budgetBytes) {
             return true;
         }
@@ -195,7 +195,16 @@ public final class Book {
         return false;
     }
 
-    void refund(long bytes) {
+    /** For what cannot be refused. Whoever calls this has asked {@link #hasRoom} first. */
+    public void charge(long bytes) {
+        spentBytes.addAndGet(bytes);
+    }
+
+    public boolean hasRoom() {
+        return spentBytes.get() < budgetBytes;
+    }
+
+    public void refund(long bytes) {
         spentBytes.addAndGet(-bytes);
     }
 

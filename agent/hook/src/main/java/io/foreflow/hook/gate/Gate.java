@@ -165,16 +165,18 @@ public final class Gate {
 
     /** The server is about to write a chunk's answer. Returns null if nobody is to hear of it. */
     public @Nullable Answer answering(long key, int chunk) {
+        Answer answer = answer(key, chunk);
+        if (answer != null) {
+            answer.begin();
+        }
+        return answer;
+    }
+
+    /** The same for an answer that may wait for its turn at the socket, until {@link Answer#begun}. */
+    public @Nullable Answer answer(long key, int chunk) {
         mark.takeOffIfLapsed();
         Stream stream = open(key);
-        if (stream == null) {
-            return null;
-        }
-        backlog.begun();
-        if (book.hasAgent()) {
-            wakeIn(Backlog.LOOK_NANOS);
-        }
-        return new Answer(stream, chunk);
+        return stream == null ? null : new Answer(stream, chunk);
     }
 
     /** If so, the connection is not idle, whatever the server's timer says. */
@@ -424,6 +426,22 @@ public final class Gate {
         /** When its stream was opened. A client asks for all of a stream at once. */
         public long askedNanos() {
             return stream.openedNanos;
+        }
+
+        /** It has been written, so nothing can overtake it. It never throws. */
+        public void begun() {
+            try {
+                begin();
+            } catch (Throwable e) {
+                standAside(e, null);
+            }
+        }
+
+        private void begin() {
+            backlog.begun();
+            if (book.hasAgent() && !over) {
+                wakeIn(Backlog.LOOK_NANOS);
+            }
         }
 
         /** It never throws. */

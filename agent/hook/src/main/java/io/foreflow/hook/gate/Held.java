@@ -2,8 +2,8 @@ package io.foreflow.hook.gate;
 
 /** A request that waits. Identity is equality. */
 final class Held {
-    /** About what one takes, with the server's decoded request and its entries in queues. */
-    static final int HEAP_BYTES = 160;
+    /** About what one takes, with the server's decoded request, its block's place in a file, and its entries in queues. */
+    static final int HEAP_BYTES = 224;
 
     final Stream stream;
     final int chunk;

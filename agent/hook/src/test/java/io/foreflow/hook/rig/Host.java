@@ -15,6 +15,7 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -171,6 +172,16 @@ public final class Host implements AutoCloseable {
         command.addAll(List.of("-keystore", store, "-storepass", "password"));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
         return store;
+    }
+
+    /** For both ends of Spark's connections. */
+    public Map<String, String> tlsSettings() throws Exception {
+        Map<String, String> tls = new HashMap<>(Map.of("spark.ssl.rpc.enabled", "true"));
+        String store = keyStore();
+        List.of("keyStore", "trustStore").forEach(name -> tls.put("spark.ssl.rpc." + name, store));
+        List.of("keyStorePassword", "keyPassword", "trustStorePassword")
+                .forEach(name -> tls.put("spark.ssl.rpc." + name, "password"));
+        return tls;
     }
 
     /** A real NodeManager with its ShuffleHandler, and with Spark 3's {@code YarnShuffleService} shaded and in a class loader of its own. */

@@ -16,10 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Progress extends ChannelOutboundHandlerAdapter {
     private Gate.@Nullable Answer encoding;
 
-    /** Writes an answer from a handler on the server's side of the encoder. */
+    /** Writes an answer from a handler on the server's side of the encoder, which then calls {@link #tellOfEnd}. */
     public void write(
             ChannelHandlerContext from, Object reply, ChannelPromise promise, Gate.Answer answer, long bytes) {
-        tellOfEnd(promise, answer, bytes);
         encoding = bytes > Gate.PROGRESS_BYTES ? answer : null;
         from.write(reply, promise);
         encoding = null;
@@ -42,7 +41,7 @@ public final class Progress extends ChannelOutboundHandlerAdapter {
         return own.addListener(new Relay(answer, servers));
     }
 
-    private static void tellOfEnd(ChannelPromise promise, Gate.Answer answer, long bytes) {
+    public static void tellOfEnd(ChannelPromise promise, Gate.Answer answer, long bytes) {
         promise.addListener(written -> answer.finished(written.isSuccess() ? bytes : Events.FAILED));
     }
 

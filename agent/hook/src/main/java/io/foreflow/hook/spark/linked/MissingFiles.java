@@ -1,69 +1,62 @@
 package io.foreflow.hook.spark.linked;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.Paths;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.spark.network.buffer.FileSegmentManagedBuffer;
-import org.apache.spark.network.protocol.AbstractResponseMessage;
 
 /**
- * Sees to it that a file that went while its request waited does no more harm for the wait. A client tries again after a closed
- * connection, which other tasks share, and never after a refusal. All of a server's connections share this.
+ * Says why Spark has failed to open a file, on the thread that tried. It matters since a client tries again after a closed
+ * connection, which other tasks share, and never after a refusal.
  */
 final class MissingFiles {
-    /** Spark's words for an index, and for a cached partition. */
-    private static final Pattern REFUSAL =
-            Pattern.compile("[\\w.]+: (?:Failed to open file: (.+)|Chunk was not found)");
+    /** A request can be this late without the hook too, as when TCP sends it again. */
+    private static final long PROMPT_NANOS = MILLISECONDS.toNanos(200);
 
-    /** Every request waits for a round trip to the agent. */
-    private static final long WAIT_NANOS_MIN = MILLISECONDS.toNanos(200);
+    private MissingFiles() {}
 
-    /** Longer than a client's retries, so that a lasting fault takes only one of them. */
-    private static final long FAULT_NANOS = MINUTES.toNanos(2);
+    /** Whether the file may have been there when plain Spark would have looked. */
+    static boolean isLate(long askedNanos) {
+        return System.nanoTime() - askedNanos >= PROMPT_NANOS;
+    }
 
-    /** By whether the refusal names a file. Those that do not are common with no fault. */
-    private final Map<Boolean, Long> firstRefusedNanos = new HashMap<>();
-
-    /**
-     * Spark opens a file only after it has sent the answer's header, and can then report a missing one only by closing the
-     * connection. So a deleted one is refused here, in Spark's own words. It is this thread that would open the same path.
-     */
-    static Object unlessDeleted(AbstractResponseMessage success) {
-        if (success.body() instanceof FileSegmentManagedBuffer) {
-            File file = ((FileSegmentManagedBuffer) success.body()).getFile();
-            if (!file.exists() && isDeleted(file.toPath())) {
-                return success.createFailureResponse("java.io.FileNotFoundException: " + file);
+    static boolean tellsOfDeletion(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof NoSuchFileException) {
+                return isDeleted(Paths.get(((NoSuchFileException) cause).getFile()));
             }
         }
-        return success;
+        return false;
     }
 
-    /** Whether Spark may have refused only because the request waited until its disk was away. */
-    boolean deservesRetry(String refusal, long askedNanos, long nowNanos) {
-        Matcher words = REFUSAL.matcher(refusal);
-        if (!words.lookingAt()) {
-            return false;
-        }
-        String file = words.group(1);
-        return (file == null || !isDeleted(Paths.get(file)))
-                && faultBegan(file != null, nowNanos) - askedNanos >= WAIT_NANOS_MIN;
-    }
-
-    private synchronized long faultBegan(boolean namesFile, long nowNanos) {
-        return firstRefusedNanos.merge(namesFile, nowNanos, (first, now) -> now - first < FAULT_NANOS ? first : now);
-    }
-
-    /** Only its own directory can say so, which that of a disk that is away, failing or shut to the server cannot. */
-    private static boolean isDeleted(Path file) {
+    /** Only its own directory can prove that, which that of a disk that is away, failing or shut to the server cannot. */
+    static boolean isDeleted(Path file) {
         Path directory = file.resolveSibling(".");
-        return Files.isDirectory(directory) && Files.notExists(file) && Files.isDirectory(directory);
+        return Files.isDirectory(directory) && Files.notExists(file, NOFOLLOW_LINKS) && Files.isDirectory(directory);
+    }
+
+    /**
+     * Whether a directory above it was deleted or moved, on a disk that is still there. The nearest that is left has then changed
+     * since the request came, as a bare mount point has not.
+     */
+    static boolean hasLostItsDirectory(Path file, long askedNanos) {
+        long askedMillis = System.currentTimeMillis() - NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+        try {
+            for (Path lost = file.getParent(); lost != null; lost = lost.getParent()) {
+                if (isDeleted(lost)) {
+                    long changedMillis =
+                            Files.getLastModifiedTime(lost.resolveSibling(".")).toMillis();
+                    return changedMillis > askedMillis;
+                }
+            }
+        } catch (IOException e) {
+            // Then the disk is failing.
+        }
+        return false;
     }
 }

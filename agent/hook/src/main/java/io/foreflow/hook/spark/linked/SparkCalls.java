@@ -21,21 +21,28 @@ final class SparkCalls {
 
     private static final int HANDLE_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
+    /** Hears of each stream that the gate does. */
+    interface Streams {
+        void opened(long key, int chunks) throws IllegalAccessException;
+    }
+
     private SparkCalls() {}
 
-    static void accepted(ManagedBuffer call, ManagedBuffer answer, Gate gate) throws IOException {
+    static void accepted(ManagedBuffer call, ManagedBuffer answer, Gate gate, Streams streams)
+            throws IOException, IllegalAccessException {
         if (call.size() > 0 && call.size() <= Events.CALL_BYTES_MAX) {
             // This is a view. A call that came in pieces would be copied to make one of Java's buffers.
             ByteBuf view = (ByteBuf) call.convertToNetty();
             try {
-                pick(view, answer, gate);
+                pick(view, answer, gate, streams);
             } finally {
                 view.release();
             }
         }
     }
 
-    private static void pick(ByteBuf call, ManagedBuffer answer, Gate gate) throws IOException {
+    private static void pick(ByteBuf call, ManagedBuffer answer, Gate gate, Streams streams)
+            throws IOException, IllegalAccessException {
         byte type = call.getByte(call.readerIndex());
         switch (type) {
             case OPEN_BLOCKS:
@@ -44,7 +51,10 @@ final class SparkCalls {
                 if (answer.size() == HANDLE_BYTES) {
                     ByteBuffer handle = answer.nioByteBuffer().duplicate();
                     if (handle.get() == STREAM_HANDLE) {
-                        gate.opened(handle.getLong(), handle.getInt(), ByteBufUtil.getBytes(call));
+                        long key = handle.getLong();
+                        int chunks = handle.getInt();
+                        streams.opened(key, chunks);
+                        gate.opened(key, chunks, ByteBufUtil.getBytes(call));
                     }
                 }
                 break;

@@ -3,11 +3,9 @@ package io.foreflow.hook.spark.linked;
 import io.foreflow.hook.Server;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Gate;
-import io.foreflow.hook.gate.Outlet;
 import io.foreflow.hook.netty.linked.NettyConnection;
 import io.foreflow.hook.netty.linked.Progress;
 import io.foreflow.hook.netty.linked.Unmarking;
-import io.foreflow.hook.protocol.Events;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,7 +14,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.spark.network.buffer.NioManagedBuffer;
-import org.apache.spark.network.protocol.AbstractResponseMessage;
 import org.apache.spark.network.protocol.ChunkFetchFailure;
 import org.apache.spark.network.protocol.ChunkFetchRequest;
 import org.apache.spark.network.protocol.ChunkFetchSuccess;
@@ -26,6 +23,7 @@ import org.apache.spark.network.protocol.StreamChunkId;
 import org.apache.spark.network.protocol.StreamFailure;
 import org.apache.spark.network.protocol.StreamRequest;
 import org.apache.spark.network.protocol.StreamResponse;
+import org.apache.spark.network.util.TransportConf;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a gate one connection's messages. Spark closes a connection on any exception, so none may leave this handler. */
@@ -33,36 +31,37 @@ final class SparkHandler extends ChannelDuplexHandler {
     /** Spark's clients number their calls from 0 up. */
     private static final long NO_CALL = -1;
 
+    /** A client matches the answers to its fetches to disk by their order alone. */
+    private static final Object TO_DISK = new Object();
+
     private final ChunkNames names;
-    private final Progress progress;
     private final Gate gate;
+    private final Lookups.OfConnection lookups;
     private final Outlet outlet;
-    private final MissingFiles missing;
+    private final Answers answers;
 
     /** Spark answers a call before its handler returns, so nothing is kept of a client that it refuses. */
     private @Nullable RpcRequest call;
 
-    SparkHandler(
-            Book book, ChunkNames names, Channel channel, Progress progress, MissingFiles missing, boolean hasLimit) {
-        this.missing = missing;
+    SparkHandler(Book book, ChunkNames names, Lookups servers, TransportConf settings, Channel channel)
+            throws IllegalAccessException {
         this.names = names;
-        this.progress = progress;
+        Progress progress = new Progress();
+        Opening opening = new Opening(settings, channel);
+        Runnable signOfLife = () -> channel.writeAndFlush(signOfLife());
+        lookups = servers.new OfConnection(channel, settings, opening.isAtOnce);
         gate = new Gate(
-                book,
-                Server.SPARK,
-                new NettyConnection(channel),
-                this::send,
-                () -> channel.writeAndFlush(signOfLife()));
-        outlet = new Outlet(hasLimit, request -> pass(channel, request));
+                book, Server.SPARK, new NettyConnection(channel), request -> pass(channel, request), signOfLife);
+        outlet = new Outlet(channel, signOfLife);
+        answers = new Answers(book, settings, progress, opening, outlet);
+        channel.pipeline()
+                .addBefore("encoder", "foreflow-progress", progress)
+                .addBefore("encoder", "foreflow-opening", opening);
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         Unmarking.install(context.channel(), gate);
-    }
-
-    private void send(Object request) {
-        outlet.add(request, true);
     }
 
     private void pass(Channel channel, Object request) {
@@ -86,22 +85,17 @@ final class SparkHandler extends ChannelDuplexHandler {
         } catch (Throwable e) {
             gate.standAside(e, message);
         }
-        if (message instanceof ChunkFetchRequest || message instanceof StreamRequest) {
-            outlet.add(message, gate.isAskedToHold());
-        } else {
-            context.fireChannelRead(message);
-        }
+        context.fireChannelRead(message);
         call = null;
     }
 
     private boolean isHeld(Object message) throws IllegalAccessException {
         if (message instanceof ChunkFetchRequest) {
-            StreamChunkId name = ((ChunkFetchRequest) message).streamChunkId;
-            return gate.holds(names.stream(name), names.chunk(name), false, message);
+            return holds(((ChunkFetchRequest) message).streamChunkId, false, message);
         } else if (message instanceof StreamRequest) {
             StreamChunkId name = ChunkNames.parse(((StreamRequest) message).streamId);
             if (name != null) {
-                return gate.holds(names.stream(name), names.chunk(name), true, message);
+                return holds(name, true, message);
             }
             gate.makeWay(true);
         } else if (message instanceof RpcRequest) {
@@ -110,58 +104,50 @@ final class SparkHandler extends ChannelDuplexHandler {
         return false;
     }
 
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        writeAndTell(context, message, promise);
-        if (message instanceof ChunkFetchSuccess
-                || message instanceof ChunkFetchFailure
-                || message instanceof StreamResponse
-                || message instanceof StreamFailure) {
-            promise.addListener(written -> {
-                // Otherwise Spark closes the connection.
-                if (written.isSuccess()) {
-                    outlet.sent();
-                }
-            });
+    private boolean holds(StreamChunkId name, boolean inLine, Object request) throws IllegalAccessException {
+        long key = names.stream(name);
+        int chunk = names.chunk(name);
+        boolean isHeld = gate.holds(key, chunk, inLine, request);
+        if (isHeld) {
+            lookups.held(key, chunk);
         }
+        return isHeld;
     }
 
-    private void writeAndTell(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        Object reply = message;
-        Gate.Answer answer;
-        long bytes = Events.FAILED;
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        Object line = message instanceof StreamResponse || message instanceof StreamFailure ? TO_DISK : null;
+        Gate.Answer answer = null;
+        boolean isScheduled = false;
+        Throwable error = null;
         try {
             noteAcceptance(message);
             StreamChunkId name = chunkOf(message);
-            answer = name == null ? null : gate.answering(names.stream(name), names.chunk(name));
-            boolean isScheduled = answer != null && (answer.wasHeld() || outlet.isPaced() || gate.isAskedToHold());
-            if (answer != null && message instanceof AbstractResponseMessage) {
-                AbstractResponseMessage success = (AbstractResponseMessage) message;
-                reply = isScheduled ? MissingFiles.unlessDeleted(success) : success;
-                bytes = reply == success ? success.body().size() : Events.FAILED;
-            } else if (answer != null
-                    && isScheduled
-                    && missing.deservesRetry(wordsOf(message), answer.askedNanos(), System.nanoTime())) {
-                context.close();
+            if (name != null) {
+                long key = names.stream(name);
+                line = line == null ? key : line;
+                answer = gate.answer(key, names.chunk(name));
+                isScheduled = answer != null && (answer.wasHeld() || gate.isAskedToHold());
             }
         } catch (Throwable e) {
-            // The requests that this lets go are answered at once, and must not overtake the answer in hand.
-            context.write(reply, promise);
-            gate.standAside(e, null);
-            return;
+            error = e;
         }
-        if (answer == null) {
-            context.write(reply, promise);
+        if (line == null) {
+            context.write(message, promise);
         } else {
-            progress.write(context, reply, promise, answer, bytes);
+            answers.write(context, message, promise, line, answer, isScheduled);
+        }
+        // The requests that this lets go are answered at once, and must not overtake the answer in hand.
+        if (error != null) {
+            gate.standAside(error, null);
         }
     }
 
-    private void noteAcceptance(Object message) throws IOException {
+    private void noteAcceptance(Object message) throws IOException, IllegalAccessException {
         RpcRequest asked = call;
         if (asked != null && message instanceof RpcResponse && ((RpcResponse) message).requestId == asked.requestId) {
             call = null;
-            SparkCalls.accepted(asked.body(), ((RpcResponse) message).body(), gate);
+            SparkCalls.accepted(asked.body(), ((RpcResponse) message).body(), gate, lookups::opened);
         }
     }
 
@@ -178,12 +164,6 @@ final class SparkHandler extends ChannelDuplexHandler {
         return null;
     }
 
-    private static String wordsOf(Object refusal) {
-        return refusal instanceof StreamFailure
-                ? ((StreamFailure) refusal).error
-                : ((ChunkFetchFailure) refusal).errorString;
-    }
-
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (!(event instanceof IdleStateEvent && gate.isHolding())) {
@@ -193,7 +173,7 @@ final class SparkHandler extends ChannelDuplexHandler {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        outlet.closed();
+        outlet.tryAgain();
         gate.closed();
         context.fireChannelInactive();
     }

@@ -1,7 +1,6 @@
 package io.foreflow.hook.spark.linked;
 
 import io.foreflow.hook.gate.Book;
-import io.foreflow.hook.netty.linked.Progress;
 import io.netty.channel.Channel;
 import java.util.function.BiConsumer;
 import org.apache.spark.network.TransportContext;
@@ -13,11 +12,12 @@ public final class SparkInstaller implements BiConsumer<Object, Object> {
 
     private final Book book;
     private final ChunkNames names;
-    private final MissingFiles missing = new MissingFiles();
+    private final Lookups lookups;
 
     public SparkInstaller(Book book) throws ReflectiveOperationException {
         this.book = book;
         names = new ChunkNames();
+        lookups = new Lookups(book);
     }
 
     @Override
@@ -28,19 +28,12 @@ public final class SparkInstaller implements BiConsumer<Object, Object> {
         if (channel.parent() != null
                 && settings.getModuleName().equals("shuffle")
                 && channel.pipeline().get(NAME) == null) {
-            Progress progress = new Progress();
-            channel.pipeline()
-                    .addBefore("encoder", NAME + "-progress", progress)
-                    .addBefore(
-                            "handler",
-                            NAME,
-                            new SparkHandler(
-                                    book,
-                                    names,
-                                    channel,
-                                    progress,
-                                    missing,
-                                    settings.maxChunksBeingTransferred() < Long.MAX_VALUE));
+            try {
+                channel.pipeline()
+                        .addBefore("handler", NAME, new SparkHandler(book, names, lookups, settings, channel));
+            } catch (IllegalAccessException e) {
+                throw new IllegalStateException(e);
+            }
         }
     }
 }

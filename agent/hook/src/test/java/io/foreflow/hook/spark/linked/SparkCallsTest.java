@@ -21,10 +21,10 @@ class SparkCallsTest {
         ManagedBuffer call = new NettyManagedBuffer(pieces);
         ManagedBuffer answer = new NettyManagedBuffer(Unpooled.EMPTY_BUFFER);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        SparkCalls.accepted(call, answer, null);
+        SparkCalls.accepted(call, answer, null, null);
 
         long beforeBytes = threads.getCurrentThreadAllocatedBytes();
-        SparkCalls.accepted(call, answer, null);
+        SparkCalls.accepted(call, answer, null, null);
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(100_000);
         assertThat(pieces.refCnt()).isOne();

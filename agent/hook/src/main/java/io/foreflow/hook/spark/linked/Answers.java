@@ -1,0 +1,171 @@
+package io.foreflow.hook.spark.linked;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.foreflow.hook.gate.Book;
+import io.foreflow.hook.gate.Gate;
+import io.foreflow.hook.netty.linked.Progress;
+import io.foreflow.hook.protocol.Events;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelPromiseNotifier;
+import java.io.File;
+import java.io.IOException;
+import org.apache.spark.network.buffer.FileSegmentManagedBuffer;
+import org.apache.spark.network.protocol.AbstractResponseMessage;
+import org.apache.spark.network.util.TransportConf;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one connection's answers, so that none fares worse for having been delayed. The connection's thread owns it. */
+final class Answers {
+    /** About what a waiting answer takes, with its file's name. */
+    private static final int HEAP_BYTES = 640;
+
+    private final Book book;
+    private final Progress progress;
+    private final Opening opening;
+    private final Outlet outlet;
+    private final boolean hasLimit;
+
+    /** How long a client with the server's settings would go on trying. */
+    private final long retriesNanos;
+
+    private boolean wasScheduled;
+
+    Answers(Book book, TransportConf settings, Progress progress, Opening opening, Outlet outlet) {
+        this.book = book;
+        this.progress = progress;
+        this.opening = opening;
+        this.outlet = outlet;
+        hasLimit = settings.maxChunksBeingTransferred() < Long.MAX_VALUE;
+        retriesNanos = MILLISECONDS.toNanos((long) settings.maxIORetries() * settings.ioRetryWaitTimeMs());
+    }
+
+    /** Answers with equal lines keep their order. */
+    void write(
+            ChannelHandlerContext context,
+            Object message,
+            ChannelPromise sparks,
+            Object line,
+            Gate.@Nullable Answer answer,
+            boolean isScheduled) {
+        wasScheduled |= isScheduled;
+        // Spark closes connections beyond its limit on unsent answers, and only slow disks keep it below that. What an
+        // agent has
+        // read ahead, which outlasts the agent, therefore counts against the hook's budget while there is room.
+        if (hasLimit && wasScheduled && book.spend(HEAP_BYTES)) {
+            Reply reply = new Reply(context, message, sparks, line, answer);
+            reply.written.addListener(unused -> book.refund(HEAP_BYTES));
+            outlet.add(reply);
+            sparks.trySuccess();
+        } else if (isScheduled || !outlet.isEmpty()) {
+            outlet.add(new Reply(context, message, sparks, line, answer));
+        } else {
+            writeAsItIs(context, message, sparks, answer);
+        }
+    }
+
+    private void writeAsItIs(
+            ChannelHandlerContext context, Object message, ChannelPromise promise, Gate.@Nullable Answer answer) {
+        if (answer == null) {
+            context.write(message, promise);
+        } else {
+            progress.write(context, message, promise, answer, bytesOf(message));
+            follow(message, promise, answer);
+        }
+    }
+
+    private static void follow(Object message, ChannelPromise promise, Gate.Answer answer) {
+        answer.begun();
+        Progress.tellOfEnd(promise, answer, bytesOf(message));
+    }
+
+    private static long bytesOf(Object message) {
+        return message instanceof AbstractResponseMessage
+                ? ((AbstractResponseMessage) message).body().size()
+                : Events.FAILED;
+    }
+
+    /** One that waits in the outlet. */
+    final class Reply {
+        final ChannelPromise written;
+        final Object line;
+
+        private final ChannelHandlerContext context;
+        private final Object message;
+        private final ChannelPromise sparks;
+        private final Gate.@Nullable Answer answer;
+        private @Nullable Long putOffNanos;
+
+        private Reply(
+                ChannelHandlerContext context,
+                Object message,
+                ChannelPromise sparks,
+                Object line,
+                Gate.@Nullable Answer answer) {
+            this.context = context;
+            this.message = message;
+            this.sparks = sparks;
+            // It closes before anything else hears, or the client would take the next answer for the rest of this one.
+            written = context.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            written.addListener(new ChannelPromiseNotifier(false, sparks));
+            this.line = line;
+            this.answer = answer;
+        }
+
+        /** Returns false if it is to be tried again later. */
+        boolean tryWrite() {
+            Gate.Answer known = answer;
+            long bytes = bytesOf(message);
+            if (known == null || bytes <= 0 || !context.channel().isOpen()) {
+                writeAsItIs(context, message, written, known);
+                return true;
+            }
+            AbstractResponseMessage success = (AbstractResponseMessage) message;
+            File file = success.body() instanceof FileSegmentManagedBuffer
+                    ? ((FileSegmentManagedBuffer) success.body()).getFile()
+                    : null;
+            if (file != null && putOffNanos != null && !file.exists()) {
+                // Spark would log each try.
+                return tryFail(success, file, known);
+            } else if (!opening.isLazy(success) && !MissingFiles.isLate(known.askedNanos())) {
+                writeAsItIs(context, message, written, known);
+            } else if (opening.tryWrite(success, open -> progress.write(context, open, written, known, bytes))) {
+                follow(message, written, known);
+            } else {
+                return tryFail(success, file, known);
+            }
+            return true;
+        }
+
+        void putOff() {
+            if (putOffNanos == null) {
+                putOffNanos = System.nanoTime();
+                // A thread of Spark's may be waiting for it, with other connections' requests.
+                sparks.trySuccess();
+            }
+        }
+
+        private boolean tryFail(AbstractResponseMessage success, @Nullable File file, Gate.Answer known) {
+            if (file != null) {
+                boolean isDeleted = MissingFiles.isDeleted(file.toPath());
+                if (isDeleted || MissingFiles.hasLostItsDirectory(file.toPath(), known.askedNanos())) {
+                    // No path tells a deleted directory from one that was moved, and will be back.
+                    if (!isDeleted && (putOffNanos == null || System.nanoTime() - putOffNanos < retriesNanos)) {
+                        return false;
+                    }
+                    writeAsItIs(
+                            context,
+                            success.createFailureResponse("java.io.FileNotFoundException: " + file),
+                            written,
+                            known);
+                    return true;
+                }
+            }
+            follow(message, written, known);
+            written.tryFailure(new IOException("cannot open " + success.body()));
+            return true;
+        }
+    }
+}
