@@ -1,11 +1,13 @@
-# Placement in a storm is hardly better than hashing
+# A storm was placed hardly better than by hashing
 
-**Found by** a model that compared `bench storm` across releases.
+**Found by** a model that compared the benchmark's results across commits.
 
-**How it showed.** With 400,000 fetches on 2,400 hosts, the busiest link had 1.036 times the least possible load, and 1.040 with hashing. Commit 94778937 gave 1.006 to 1.014.
+**How it showed.** On 2,400 hosts, the busiest link had 1.036 times the least possible load, and 1.040 with hashing.
 
-**Cause.** Transfers are dealt to spines by count, whatever their size.
+**Cause.** `Labels.of` deals a host's transfers by count, with no regard to their sizes or destinations.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** The leader [chooses the paths of a few large transfers](../levelling-the-links.md).
 
-**Test.** None yet.
+**Cost.** A message for about 0.6% of a storm's transfers.
+
+**Test.** `StormBalanceTest`, which also shows that hashing misses its bound, and `PredictionTest.aPathThatWasChosenBeforeTheFetchHoldsUntilAPlanHasWeights`.

@@ -137,7 +137,7 @@ public final class ClusterPlanner implements Planner {
     private void forget(int host, long nowNanos) {
         shuffles.forget(host);
         routing.ledger.forget(host, nowNanos, pulse);
-        routing.fastFlows.forget(host);
+        routing.choices.forget(host);
     }
 
     @Override

@@ -47,6 +47,9 @@ public final class Guide {
     /** Null for a session that has had no plan yet. */
     public void follow(@Nullable StandingPlan next) {
         kept = next;
+        if (next != null) {
+            announcements.levelled.follow(next);
+        }
     }
 
     public void setSuspended(boolean suspended) {
@@ -155,6 +158,7 @@ public final class Guide {
         long name = read.sequence == Read.UNANNOUNCED ? ~read.serial() : read.sequence;
         return chosen != Announcements.UNCHOSEN
                 ? chosen
-                : Labels.of(plan, rack, topology.rackOf(read.fetch.destination()), host, name);
+                : announcements.levelled.labelOr(
+                        read.sequence, Labels.of(plan, rack, topology.rackOf(read.fetch.destination()), host, name));
     }
 }

@@ -2,6 +2,7 @@ package io.foreflow.agent.scheduler.predict;
 
 import io.foreflow.agent.scheduler.fetch.Read;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import io.foreflow.common.plan.ChosenPaths;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.SequenceTable;
 import io.foreflow.wire.Cause;
@@ -48,6 +49,9 @@ public final class Announcements {
     private final SequenceTable rows = new SequenceTable(2);
     /** The fast transfers that have started, and the leader's choice for each. */
     private final Long2IntLinkedOpenHashMap chosenLabels = new Long2IntLinkedOpenHashMap();
+
+    /** Those for transfers that have not. */
+    public final ChosenPaths levelled = new ChosenPaths();
 
     private final Map<Cause, Endings.Builder> endings = new EnumMap<>(Cause.class);
     private Transfers.@Nullable Builder batch;
@@ -139,14 +143,18 @@ public final class Announcements {
 
     void end(long sequence, Cause cause) {
         rows.remove(sequence);
+        levelled.ended(sequence);
         hasUrgentEnding |= chosenLabels.keySet().remove(sequence) || cause != Cause.COMPLETED;
         endings.computeIfAbsent(cause, key -> Endings.newBuilder().setCause(key))
                 .addSequence(sequence);
     }
 
-    /** Ignored unless the transfer is live and has started. */
     public void choose(long sequence, int label) {
-        chosenLabels.replace(sequence, label & 0xff);
+        if (chosenLabels.containsKey(sequence)) {
+            chosenLabels.put(sequence, label & 0xff);
+        } else {
+            levelled.choose(sequence, label & 0xff);
+        }
     }
 
     public int chosenLabel(long sequence) {
@@ -156,6 +164,7 @@ public final class Announcements {
     /** A new session's leader knows of no start, and has made no choice. */
     public void startAgain() {
         starts = null;
+        levelled.clear();
         for (long sequence : chosenLabels.keySet().toLongArray()) {
             chosenLabels.remove(sequence);
             start(sequence);

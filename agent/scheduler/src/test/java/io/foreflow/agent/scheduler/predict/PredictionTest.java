@@ -280,6 +280,20 @@ class PredictionTest {
     }
 
     @Test
+    void aPathThatWasChosenBeforeTheFetchHoldsUntilAPlanHasWeights() {
+        host.advise(Advice.newBuilder().setPlan(StandingPlan.newBuilder().setSpines(1)));
+        var large = host.write(1, 1000 * MB);
+        host.scheduler.assigned(
+                Assignments.newBuilder().addSequence(1001).addLabel(3).build(), host.nowNanos);
+        Pull pull = host.request(large, 1);
+        assertThat(pull.steering.label()).isEqualTo(3);
+
+        host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
+        host.run(0.01);
+        assertThat(pull.steering.label()).isEqualTo(2);
+    }
+
+    @Test
     void aNewSessionVoidsThePlanAndTheAssignmentsAndHearsOfRunningFastTransfers() {
         host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
         Pull pull = host.request(host.write(1, 1000 * MB), 1);

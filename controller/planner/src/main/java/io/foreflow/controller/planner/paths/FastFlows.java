@@ -1,10 +1,6 @@
 package io.foreflow.controller.planner.paths;
 
 import io.foreflow.common.model.Steering;
-import io.foreflow.wire.Assignments;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.function.BiConsumer;
 
 /**
  * Chooses a transfer's spine when its host says that it has started, by the transfers that are then on each link. Hosts say
@@ -19,10 +15,11 @@ public final class FastFlows {
     private final TransferLoad ledger;
     private Links links;
     private final Paths paths;
-    private final Int2ObjectMap<Assignments.Builder> unsent = new Int2ObjectLinkedOpenHashMap<>();
+    private final Choices choices;
     private long moves;
 
-    FastFlows(FlatTopology layout, TransferLoad ledger, Links links, Paths paths) {
+    FastFlows(FlatTopology layout, TransferLoad ledger, Links links, Paths paths, Choices choices) {
+        this.choices = choices;
         this.layout = layout;
         this.ledger = ledger;
         this.links = links;
@@ -60,21 +57,10 @@ public final class FastFlows {
         }
     }
 
-    public void forget(int host) {
-        unsent.remove(host);
-    }
-
-    void send(BiConsumer<Integer, Assignments> assigner) {
-        unsent.forEach((host, rows) -> assigner.accept(host, rows.build()));
-        unsent.clear();
-    }
-
     private void assign(int host, long sequence, int label) {
         moves += label != TransferLoad.labelOf(ledger.row(host, sequence)) ? 1 : 0;
         ledger.start(host, sequence, label);
-        unsent.computeIfAbsent(host, key -> Assignments.newBuilder())
-                .addSequence(sequence)
-                .addLabel(label);
+        choices.add(host, sequence, label);
     }
 
     /** Of equals, the transfer's own label, or else the next after it. */

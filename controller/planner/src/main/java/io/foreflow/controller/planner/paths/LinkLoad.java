@@ -10,6 +10,8 @@ final class LinkLoad {
     long[] completedFastBytes = new long[0];
     /** Live transfers, whether they run or wait. */
     int[] placed = new int[0];
+
+    long[] placedBytes = new long[0];
     /** Those that are known to have started. */
     int[] started = new int[0];
 
@@ -24,6 +26,7 @@ final class LinkLoad {
         completedBytes = Arrays.copyOf(completedBytes, layout.ports());
         completedFastBytes = Arrays.copyOf(completedFastBytes, layout.ports());
         placed = Arrays.copyOf(placed, layout.ports());
+        placedBytes = Arrays.copyOf(placedBytes, layout.ports());
         started = Arrays.copyOf(started, layout.ports());
         largest.growTo(layout.racks);
     }
@@ -33,6 +36,7 @@ final class LinkLoad {
         int port = layout.port(rack, TransferLoad.labelOf(row) - 1);
         largest.count(rack, TransferLoad.sizeOf(row), sign);
         placed[port] += sign;
+        placedBytes[port] += sign * TransferLoad.sizeOf(row);
         started[port] += TransferLoad.hasStarted(row) ? sign : 0;
     }
 

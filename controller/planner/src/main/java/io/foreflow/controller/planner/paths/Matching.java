@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 
 /** Matches the blocks that holders announce with the reducers that start, whichever comes first, and places the transfers. */
-public record Matching(FlatTopology layout, TransferLoad ledger, Paths paths) {
+public record Matching(FlatTopology layout, TransferLoad ledger, Levelling levelling) {
     /** A waiting block's name is its sequence number above its host. */
     private static final int HOST_BITS = Character.SIZE;
 
@@ -23,7 +23,7 @@ public record Matching(FlatTopology layout, TransferLoad ledger, Paths paths) {
         if (reducer == null) {
             return;
         }
-        ledger.add(host, sequence, reducer, paths.labelOf(host, sequence, destination), sizeBytes);
+        ledger.add(host, sequence, reducer, levelling.labelOf(host, sequence, destination, sizeBytes), sizeBytes);
         if (waits) {
             reducer.blocks = Objects.requireNonNullElseGet(reducer.blocks, LongArrayList::new);
             reducer.blocks.add(sequence << HOST_BITS | host);

@@ -22,6 +22,7 @@ public final class Routing {
     public final Paths paths;
     public final Matching matching;
     public final FastFlows fastFlows;
+    public final Choices choices = new Choices();
 
     private final FlatTopology layout;
     private final boolean steers;
@@ -44,8 +45,8 @@ public final class Routing {
         ledger = new TransferLoad(layout);
         links = new Links(layout, ledger);
         paths = new Paths(layout, ledger);
-        matching = new Matching(layout, ledger, paths);
-        fastFlows = new FastFlows(layout, ledger, links, paths);
+        matching = new Matching(layout, ledger, new Levelling(layout, ledger, paths, choices));
+        fastFlows = new FastFlows(layout, ledger, links, paths, choices);
         weights = new SpineWeights(layout, links, ledger, () -> {});
         applyWeights(() -> {});
     }
@@ -119,7 +120,7 @@ public final class Routing {
             leavesWithoutRules.clear();
         }
         relabelSome(pulse);
-        fastFlows.send(assigner);
+        choices.send(assigner);
     }
 
     private void applyWeights(Runnable pulse) {

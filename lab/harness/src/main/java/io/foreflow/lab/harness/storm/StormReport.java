@@ -128,9 +128,9 @@ public record StormReport(
         }
         StormOutcome before = run.atRest().outcome();
         StormOutcome totals = run.atEnd().outcome();
-        if (totals.malformed() + totals.ruleOverflows() > 0) {
-            violations.add(totals.malformed() + " assignments were malformed or transfers announced again, and "
-                    + totals.ruleOverflows() + " rules were refused");
+        if (totals.announcedAgain() + totals.ruleOverflows() > 0) {
+            violations.add(totals.announcedAgain() + " transfers were announced again, and " + totals.ruleOverflows()
+                    + " rules were refused");
         }
         run.night().ifPresent(night -> violations.addAll(night.violations()));
         violations.addAll(run.faults());

@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.storm.load;
 
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.ChosenPaths;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Labels;
 import io.foreflow.lab.harness.storm.workload.Storm;
@@ -39,11 +40,11 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
     private final AgentClient client;
     private final LoadSwitch leaf;
     private final LiveTransfers transfers;
+    private final ChosenPaths chosen = new ChosenPaths();
     private final Outages outages = new Outages();
     private final Deque<StormShare> live = new ArrayDeque<>();
     private final List<Step> steps = new ArrayList<>();
     private @Nullable NightHost night;
-    private int malformed;
 
     /** The last of this session. */
     private @Nullable StandingPlan plan;
@@ -120,7 +121,7 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
         tally.addAgent(
                 status.session().lapses(),
                 status.transfers().refusals(),
-                malformed + status.transfers().announcedAgain());
+                status.transfers().announcedAgain());
         tally.addOutages(outages);
         live.forEach(wave -> tally.addWave(host, transfers, wave, wave == live.getLast()));
     }
@@ -134,6 +135,7 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
             night.resumed(nowNanos);
         }
         plan = null;
+        chosen.clear();
         restored(nowNanos);
     }
 
@@ -151,6 +153,7 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
             StandingPlan next = advice.getPlan();
             boolean hasNewPaths = plan == null || !haveSamePaths(plan, next);
             plan = next;
+            chosen.follow(next);
             if (leased) {
                 follow(next, hasNewPaths, nowNanos);
             }
@@ -163,10 +166,11 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
         }
     }
 
-    /** No played transfer starts, so the leader has no reason to choose again for one. */
     @Override
     public void assigned(Assignments assignments, long nowNanos) {
-        malformed++;
+        for (int i = 0; i < assignments.getSequenceCount(); i++) {
+            chosen.choose(assignments.getSequence(i), assignments.getLabel(i));
+        }
     }
 
     @Override
@@ -249,7 +253,8 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
         if (withNewPaths) {
             int rack = topology.rackOf(host);
             transfers.follow(
-                    (destination, sequence) -> Labels.of(next, rack, topology.rackOf(destination), host, sequence),
+                    (destination, sequence) -> chosen.labelOr(
+                            sequence, Labels.of(next, rack, topology.rackOf(destination), host, sequence)),
                     nowNanos);
         }
         if (night != null) {

@@ -23,7 +23,7 @@ public final class Tally {
     private long liveAssigned;
     private long lapses;
     private long refusals;
-    private long malformed;
+    private long announcedAgain;
     private int rulesPeak;
     private long ruleOverflows;
     private int unrecovered;
@@ -55,10 +55,10 @@ public final class Tally {
         return busiest == 0 ? 1 : busiest / best;
     }
 
-    void addAgent(long agentLapses, long agentRefusals, long agentMalformed) {
+    void addAgent(long agentLapses, long agentRefusals, long agentAnnouncedAgain) {
         lapses += agentLapses;
         refusals += agentRefusals;
-        malformed += agentMalformed;
+        announcedAgain += agentAnnouncedAgain;
     }
 
     void addOutages(Outages outages) {
@@ -111,7 +111,7 @@ public final class Tally {
                 hashedBytes,
                 lapses,
                 refusals,
-                malformed,
+                announcedAgain,
                 rulesPeak,
                 ruleOverflows,
                 unrecovered,

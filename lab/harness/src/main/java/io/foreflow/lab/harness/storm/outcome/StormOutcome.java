@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveAssigned of those, the ones assigned under the present lease
  * @param placedBytes the live bytes on each link: uplinks, then downlinks, each by rack and then by spine
  * @param hashedBytes the same, had the paths been hashed
- * @param lapses since the start, as are {@code refusals}, {@code malformed} and the figures of rules
+ * @param lapses since the start, as are {@code refusals}, {@code announcedAgain} and the figures of rules
  * @param unrecovered agents and leaves that have lapsed, and have yet to get all their guidance back
  * @param lapsedNanos when the last agent or leaf first fell back, counted from the fault
  * @param placedAgainNanos when the last of them had all its guidance back, or now if one has not
@@ -27,7 +27,7 @@ public record StormOutcome(
         long[] hashedBytes,
         long lapses,
         long refusals,
-        long malformed,
+        long announcedAgain,
         int rulesPeak,
         long ruleOverflows,
         int unrecovered,
@@ -54,7 +54,7 @@ public record StormOutcome(
                 sum(hashedBytes, other.hashedBytes),
                 lapses + other.lapses,
                 refusals + other.refusals,
-                malformed + other.malformed,
+                announcedAgain + other.announcedAgain,
                 Math.max(rulesPeak, other.rulesPeak),
                 ruleOverflows + other.ruleOverflows,
                 unrecovered + other.unrecovered,
