@@ -8,6 +8,6 @@
 
 **Fix.** The same. A token is now also dated back by a day, like other certificates.
 
-**Cost.** A leader of 0.3.0 takes a new token for void until a day after its last voiding.
+**Cost.** It made [a leader of 0.3.0 refuse new tokens](new-token-void-under-old-leader.md), which is mended.
 
 **Test.** `RosterRulesTest.aVoidingEndsTheTokensBeforeItAndNoOthersWhateverTheClocks`.

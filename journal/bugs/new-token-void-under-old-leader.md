@@ -6,6 +6,6 @@
 
 **Cause.** Tokens are [now dated back by a day](new-token-is-void.md), and 0.3.0 compares that date with the voiding's.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** A token is dated back no further than the second after the voiding that it names. That date may be in the leader's future, so leaders now ignore a token's first day.
 
-**Test.** None yet.
+**Test.** `RosterRulesTest.aTokenIsDatedAfterTheVoidingThatItFollowsAsTheLastReleaseRequires` and `WhoMayJoinTest.aTokenWorksAtOnceThoughItAndTheVoidingBeforeItAreFromAClockThatIsAhead`.

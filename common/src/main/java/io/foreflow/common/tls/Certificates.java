@@ -21,7 +21,9 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * What a node's {@link TlsFiles} held at one moment. Nodes and {@code doctor} both judge certificates by it.
@@ -157,7 +159,7 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
             return Optional.of(files.key() + " is not the key of " + files.certificate());
         } else if (expiry().time().isBefore(now)) {
             return Optional.of(expiry().file() + " expired at " + expiry().time());
-        } else if (own().getNotBefore().toInstant().isAfter(now)) {
+        } else if (!Token.is(own()) && own().getNotBefore().toInstant().isAfter(now)) {
             return Optional.of(files.certificate() + " is not valid before "
                     + own().getNotBefore().toInstant() + ", by this host's clock");
         }
@@ -182,7 +184,9 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
     void checkDates(List<X509Certificate> offered) throws CertificateException {
         for (X509Certificate link :
                 Stream.concat(offered.stream(), authorityOf(offered).stream()).toList()) {
-            link.checkValidity();
+            if (!EarlyTokens.isOne(link)) {
+                link.checkValidity();
+            }
         }
     }
 
@@ -191,10 +195,10 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
      * key store that never leaves memory, which together take most of a second at every start.
      */
     SSLContext context() {
-        return context(UnaryOperator.identity());
+        return context(UnaryOperator.identity(), UnaryOperator.identity());
     }
 
-    SSLContext context(UnaryOperator<KeyManager> chooser) {
+    SSLContext context(UnaryOperator<KeyManager> chooser, UnaryOperator<X509TrustManager> judge) {
         try {
             char[] noPassword = {};
             KeyStore own = emptyStore();
@@ -208,7 +212,10 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(trusted);
             SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
-            context.init(new KeyManager[] {chooser.apply(keys.getKeyManagers()[0])}, trust.getTrustManagers(), null);
+            context.init(
+                    new KeyManager[] {chooser.apply(keys.getKeyManagers()[0])},
+                    new TrustManager[] {judge.apply((X509TrustManager) trust.getTrustManagers()[0])},
+                    null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw new BadInputException("tls: " + e.getMessage(), e);

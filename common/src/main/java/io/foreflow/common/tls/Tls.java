@@ -56,8 +56,8 @@ public final class Tls {
     private static final int SAVE_MILLIS = 250;
 
     /** @param former empty, or a {@link FormerCertificate} */
-    private record Purpose(List<X509Certificate> alsoTrusted, List<X509Certificate> former) {
-        static final Purpose USUAL = new Purpose(List.of(), List.of());
+    private record Purpose(boolean takesTokens, List<X509Certificate> alsoTrusted, List<X509Certificate> former) {
+        static final Purpose USUAL = new Purpose(false, List.of(), List.of());
     }
 
     private record Loaded(Certificates certificates, Certificates.Expiry expiry, Map<Purpose, SSLContext> contexts) {
@@ -71,8 +71,11 @@ public final class Tls {
         SSLContext context(Purpose wanted) {
             return contexts.computeIfAbsent(wanted, purpose -> certificates
                     .alsoTrusting(purpose.alsoTrusted)
-                    .context(usual ->
-                            purpose.former.isEmpty() ? usual : new FormerCertificate(certificates, purpose.former)));
+                    .context(
+                            usual -> purpose.former.isEmpty()
+                                    ? usual
+                                    : new FormerCertificate(certificates, purpose.former),
+                            usual -> purpose.takesTokens ? new EarlyTokens(certificates, usual) : usual));
         }
     }
 
@@ -152,7 +155,8 @@ public final class Tls {
     /** A certificate names a node and not a host, so {@code Network.isFrom} takes the place of the host name check. */
     public void secure(
             Channel channel, boolean asServer, Executor handshakes, Gate.Door door, List<X509Certificate> alsoTrusted) {
-        SSLEngine engine = loaded.context(new Purpose(alsoTrusted, door == Gate.Door.ROSTER ? former : List.of()))
+        boolean isForJoining = door == Gate.Door.ROSTER;
+        SSLEngine engine = loaded.context(new Purpose(isForJoining, alsoTrusted, isForJoining ? former : List.of()))
                 .createSSLEngine();
         engine.setUseClientMode(!asServer);
         engine.setNeedClientAuth(true);
