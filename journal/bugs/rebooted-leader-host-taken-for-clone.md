@@ -6,6 +6,6 @@
 
 **Cause.** [The fix for copies](clone-takes-originals-place.md) takes a machine's address from the local end of its session's connection. That was loopback before the reboot, so both the address and the boot id differed.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** A machine is [also known by its network card](../reboot-or-copy.md), whichever address its connection has.
 
-**Test.** None yet.
+**Test.** `CopiedAgentTest.aMachineThatRebootsAtAnotherAddressIsKnownByItsCard`.

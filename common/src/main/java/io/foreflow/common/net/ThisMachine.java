@@ -6,6 +6,8 @@ import io.foreflow.common.settings.Address;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +28,13 @@ public final class ThisMachine {
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot read this machine's name", e);
         }
+    }
+
+    /** In the kernel's order, in which a real interface mostly comes before those that containers add. */
+    public static List<NetworkInterface> interfaces() throws SocketException {
+        return NetworkInterface.networkInterfaces()
+                .sorted(Comparator.comparingInt(NetworkInterface::getIndex))
+                .toList();
     }
 
     /** The place of this machine among several: by its name, or else by an address. It may block. */

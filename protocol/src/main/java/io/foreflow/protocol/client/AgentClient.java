@@ -48,6 +48,7 @@ public final class AgentClient implements Reports, AutoCloseable {
     public void start(Guidance guidance, AgentReceiver.Acknowledgements acknowledged) {
         AgentReceiver agent = new AgentReceiver(host, guidance, connections.surroundings(history), System.nanoTime());
         agent.onAcknowledged(acknowledged);
+        agent.showCards(new Cards());
         connections.beforeEachFlush(() -> agent.flush(System.nanoTime()));
         receiver = agent;
         FunctionCounter.builder("foreflow.transfers.acknowledged", agent, it -> it.counts()
@@ -112,6 +113,11 @@ public final class AgentClient implements Reports, AutoCloseable {
                 receiver().status(),
                 receiver().counts(),
                 connections.isRelayed(receiver().status().controller()));
+    }
+
+    /** See {@link Receiver#leave}. Unlike other methods, it may call back. */
+    public void leave() {
+        receiver().leave(System.nanoTime());
     }
 
     /** Safe from any thread. */

@@ -15,12 +15,15 @@ import io.foreflow.wire.FeedFrame;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.FromController.BodyCase;
 import io.foreflow.wire.Join;
+import io.foreflow.wire.Machine;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +78,8 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     /** Whether the subclass was last told that guidance applies. */
     private boolean guided;
 
+    private Supplier<List<Machine.Card>> cards = List::of;
+    private boolean hasLeft;
     private long leasedNonces;
     private long incarnation;
     private long lastSessionId;
@@ -163,6 +168,19 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         replicas.disconnected(controller);
         if (session != null && session.controller == controller) {
             end(Lapse.DISCONNECTED, nowNanos);
+        }
+    }
+
+    /** Its joins name these, by which a leader knows its machine after a reboot. */
+    public final void showCards(Supplier<List<Machine.Card>> ofThisMachine) {
+        cards = ofThisMachine;
+    }
+
+    /** Tells the leader that this process is ending, so that its place need not be kept. It opens no further session. */
+    public final void leave(long nowNanos) {
+        hasLeft = true;
+        if (session != null) {
+            end(Lapse.CLOSED, nowNanos);
         }
     }
 
@@ -292,7 +310,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private void open(long nowNanos) {
         int controller = replicas.likeliestLeader();
         long term = replicas.termOf(controller);
-        if (term != 0 && safeguards.fence().admits(new Epoch(term, Long.MAX_VALUE), held)) {
+        if (term != 0 && !hasLeft && safeguards.fence().admits(new Epoch(term, Long.MAX_VALUE), held)) {
             Lease lease = new Lease(safeguards.leaseNanos(), nowNanos);
             backoff.opened(term > triedTerm, nowNanos);
             triedTerm = term;
@@ -308,11 +326,10 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
                     new Seal(message.getKeys().getStamps()),
                     ciphers.apply(message.getKeys().getExcerpts()));
 
-            send(ToController.newBuilder()
-                    .setJoin(witness()
-                            .setTerm(held.term())
-                            .setSequence(held.sequence())
-                            .setIncarnation(incarnation)));
+            Join.Builder join =
+                    witness().setTerm(held.term()).setSequence(held.sequence()).setIncarnation(incarnation);
+            cards.get().forEach(card -> join.getMachineBuilder().addCards(card));
+            send(ToController.newBuilder().setJoin(join));
         } else if (current.resumed) {
             told(message, nowNanos);
         } else if (message.hasResume() && isCancelledBy(message.getResume())) {
@@ -418,7 +435,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     private void end(Lapse cause, long nowNanos) {
         boolean wasResumed = isResumed();
-        send(ToController.newBuilder().setClose(Close.getDefaultInstance()));
+        send(ToController.newBuilder().setClose(Close.newBuilder().setForGood(hasLeft)));
         session = null;
         backoff.ended(nowNanos);
         if (wasResumed) {

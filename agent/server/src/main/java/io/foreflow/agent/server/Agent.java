@@ -217,7 +217,10 @@ final class Agent {
 
     /** Saves what has been measured, if the loop and the disk allow that soon. It blocks. */
     void stop() {
-        loop.execute(() -> stopped.complete(null));
+        loop.execute(() -> {
+            control.leave();
+            stopped.complete(null);
+        });
         archived.exceptionally(failure -> null)
                 .completeOnTimeout(null, 2 * LAST_ARCHIVE_MILLIS, TimeUnit.MILLISECONDS)
                 .join();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +68,14 @@ final class Holders {
         return objection;
     }
 
+    /** Takes note that the holder, which has a session, is ending. Returns a join that tells later leaders so. */
+    Join departed(int host) {
+        Join.Builder holder = Objects.requireNonNull(admitted.get(host)).toBuilder();
+        holder.getMachineBuilder().setDeparted(true);
+        admitted.put(host, holder.build());
+        return holder.build();
+    }
+
     private boolean keeps(int host, Join holder, Join joiner) {
         Machine held = holder.getMachine();
         Machine other = joiner.getMachine();
@@ -83,6 +92,19 @@ final class Holders {
         int seconds = absence.silentSeconds(host);
         return seconds <= IDLE_ABSENCE_SECONDS
                 || (seconds <= SilenceWatch.LIMIT_SECONDS
+                        && !held.getDeparted()
+                        && !hasCardOf(held, other)
                         && ledger.bookOf(host).transfers().size() > 0);
+    }
+
+    /**
+     * Only one card counts, since a bridge's hardware address may be copied with an image: that of the holder's connection, or else,
+     * as over loopback, its first.
+     */
+    private static boolean hasCardOf(Machine held, Machine other) {
+        Stream<Machine.Card> used =
+                held.getCardsList().stream().filter(card -> card.getAddress().equals(held.getAddress()));
+        return Stream.concat(used, held.getCardsList().stream()).limit(1).anyMatch(card -> other.getCardsList().stream()
+                .anyMatch(its -> its.getHardware().equals(card.getHardware())));
     }
 }

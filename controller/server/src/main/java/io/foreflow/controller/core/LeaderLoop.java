@@ -11,6 +11,7 @@ import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.Join;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Transfers;
 import java.time.InstantSource;
@@ -154,6 +155,10 @@ final class LeaderLoop {
             if (sessionTable.isCurrent(session)) {
                 rollCall.answered(session.host());
             }
+        } else if (request instanceof PeerEvent.Departed) {
+            if (sessionTable.isCurrent(session)) {
+                proposals.add(joinOf(session, holders.departed(session.host())), committed -> {}, nowNanos);
+            }
         } else if (!(request instanceof PeerEvent.Admitted admitted)) {
             end(session);
         } else if (!sessionTable.isCurrent(session)) {
@@ -211,11 +216,7 @@ final class LeaderLoop {
         if (session.isAgent()) {
             silence.heard(session.host());
             rollCall.joined(session.host());
-            Change.Builder change = changeOf(session)
-                    .setJoined(true)
-                    .setJoin(joined.join().toByteString())
-                    .setAtSeconds(wallClock.instant().getEpochSecond());
-            proposals.add(change, committed -> joiners.add(joined), nowNanos);
+            proposals.add(joinOf(session, joined.join()), committed -> joiners.add(joined), nowNanos);
         } else {
             joiners.add(joined);
         }
@@ -280,6 +281,13 @@ final class LeaderLoop {
         for (Transfers batch : paid.report().batches()) {
             meters.transfersAcknowledged.increment(batch.getSizeBytesCount());
         }
+    }
+
+    private Change.Builder joinOf(Session session, Join join) {
+        return changeOf(session)
+                .setJoined(true)
+                .setJoin(join.toByteString())
+                .setAtSeconds(wallClock.instant().getEpochSecond());
     }
 
     private Change.Builder changeOf(Session session) {

@@ -140,7 +140,7 @@ public final class Peer {
     }
 
     void sweep(long nowNanos) {
-        if (session != null && nowNanos - session.lastNonceNanos > Protocol.SESSION_SILENCE_NANOS) {
+        if (session != null && shard.readUntilNanos() - session.lastNonceNanos > Protocol.SESSION_SILENCE_NANOS) {
             close(session.id);
         }
         // An agent without a lease sends greetings, which mark it instead.
@@ -155,7 +155,7 @@ public final class Peer {
             comparisonNanos = OptionalLong.empty();
             compareAgain(node);
         }
-        if (nowNanos - heardNanos > CONNECTION_SILENCE_NANOS) {
+        if (shard.readUntilNanos() - heardNanos > CONNECTION_SILENCE_NANOS) {
             connection.close();
         }
     }
@@ -183,6 +183,9 @@ public final class Peer {
         topology = hello.getTopology();
         if (++greetings >= GREETINGS_THAT_PROVE_HEARING && node.role() == NodeId.Role.AGENT) {
             shard.watchdog.reached.mark(node.index(), nowNanos);
+            if (hello.getAnsweredSlowly()) {
+                shard.watchdog.distant.mark(node.index(), nowNanos);
+            }
         }
         Term term = shard.term();
         if (term != null) {
@@ -260,7 +263,12 @@ public final class Peer {
                 require(current.resumed && !current.isAgent(), message);
                 submitSoftState(new PeerEvent.Counted(current, message.getCounters(), bytes));
             }
-            case CLOSE -> endSession();
+            case CLOSE -> {
+                if (message.getClose().getForGood() && current.isAgent()) {
+                    shard.submit(new PeerEvent.Departed(current));
+                }
+                endSession();
+            }
             default -> require(false, message);
         }
     }

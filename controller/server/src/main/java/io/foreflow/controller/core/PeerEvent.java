@@ -26,6 +26,9 @@ sealed interface PeerEvent {
     /** The agent has found all of its acknowledged transfers in the ledger, or has put them back. */
     record ConfirmedLedger(Session session) implements PeerEvent {}
 
+    /** The agent's process is ending. {@link Left} follows. */
+    record Departed(Session session) implements PeerEvent {}
+
     record Left(Session session) implements PeerEvent {}
 
     /** A report that was admitted. Its count of transfers leaves out its batches' holes. */

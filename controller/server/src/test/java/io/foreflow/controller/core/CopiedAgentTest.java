@@ -2,6 +2,7 @@ package io.foreflow.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.Machine;
@@ -88,6 +89,57 @@ class CopiedAgentTest {
         rig.pass(50);
 
         assertThat(again.isPlacing()).isTrue();
+    }
+
+    @Test
+    void aProcessThatSaidItWasEndingKeepsItsPlaceOnlyForARestartUnderALaterLeaderToo() {
+        original.receiver.leave(rig.nowNanos);
+        rig.pass(500);
+        rig.controller.stopLeading();
+        rig.controller.startLeading(2);
+        Rig.Agent moved = start("192.0.2.2", 2);
+
+        rig.pass(4000);
+        assertThat(ledger.size()).isEqualTo(3);
+        rig.pass(5000);
+        assertThat(moved.isPlacing()).isTrue();
+    }
+
+    /** The holder has the cards a, b and c, and the last is a bridge that every copy has. It was killed. */
+    @ParameterizedTest
+    @CsvSource({
+        "192.0.2.1, abc, true",
+        "127.0.0.1, abc, true",
+        "192.0.2.2, bac, true",
+        "192.0.2.1, xyc, false",
+        "127.0.0.1, xyc, false"
+    })
+    void aMachineThatRebootsAtAnotherAddressIsKnownByItsCard(String heldAddress, String cards, boolean isSame) {
+        original.running = false;
+        original.peer.disconnected();
+        Rig.Agent killed = withCards(start(heldAddress, 1), "abc");
+        rig.pass(500);
+        killed.announce(0, 3);
+        rig.pass(50);
+        killed.running = false;
+
+        Rig.Agent next = withCards(start("198.51.100.1", 2), cards);
+        rig.pass(9000);
+
+        assertThat(next.isPlacing()).isEqualTo(isSame);
+        assertThat(ledger.size()).isEqualTo(isSame ? 0 : 3);
+    }
+
+    private static Rig.Agent withCards(Rig.Agent agent, String letters) {
+        Join.Builder where = agent.where.toBuilder();
+        for (int i = 0; i < letters.length(); i++) {
+            where.getMachineBuilder()
+                    .addCardsBuilder()
+                    .setAddress("192.0.2." + (i + 1))
+                    .setHardware(ByteString.copyFromUtf8(letters.substring(i, i + 1)));
+        }
+        agent.where = where.build();
+        return agent;
     }
 
     private Rig.Agent start(String address, long home) {
