@@ -24,7 +24,7 @@ Two things still rest on clocks: a token that names no voiding, and one that is 
 | **Hosts keep a signed list that only grows, and give it back** | A let-in is a flag on one shut-out, so merging two lists is a union, whichever is older |
 
 From the loss until the first host that had heard asks again, the leader admits the key, and no design without a surviving copy at the leader can do better. It then shuts it out again.
-A stranger who joins with a voided token in those seconds stays, so the leader's message says to look at the list.
+Hosts later came to [give back the whole roster](giving-back-the-roster.md).
 
 Giving back the voiding would have locked out every sound host that had joined before it, since a forgotten host's certificate counts as a token of its age. So hosts now get a new certificate after each voiding.
 

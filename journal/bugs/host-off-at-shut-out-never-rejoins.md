@@ -6,6 +6,6 @@
 
 **Cause.** By reading: other hosts [give the voiding back](../trust-without-clocks.md#a-shut-out-that-is-lost-with-the-log), and a forgotten host's certificate counts as a token of its age. Only running hosts had got a newer one.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** Hosts [give back the whole roster](../giving-back-the-roster.md), so the absent host's key comes back with the voiding.
 
-**Test.** None yet.
+**Test.** `LostRosterTest.aHostThatWasOffDuringAShutOutJoinsAgainAndAStrangerWithAVoidTokenIsPutOut` and `RandomRosterTest`.

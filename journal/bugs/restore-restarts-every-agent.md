@@ -8,6 +8,6 @@
 
 **Fix.** It restarts only if its own number or its own rack's changes. Hosts that the roster lacks stay in its topology as retired, since live transfers may name them, and their numbers may go to other racks.
 
-**Cost.** None. A forgotten host that rejoins under another number, or whose rack does, still restarts.
+**Cost.** None. [The forgotten host itself](forgotten-host-is-renumbered.md) was mended later.
 
 **Test.** `StaleRosterTest.aHostThatKeepsItsNumberRunsOnThoughAnotherIsForgottenAndItsNumberGoesToAnotherRack`.

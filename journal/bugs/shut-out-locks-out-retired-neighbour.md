@@ -6,6 +6,6 @@
 
 **Cause.** [The fix for other names](shut-out-host-rejoins-by-long-name.md). For a host that is not in service, `RosterRules.requireUnbarred` goes by the site's key from its first joining, whatever it shows now.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** A host is judged by what it shows. One that was in service at the shut-out keeps its key, and returns by that. One that was retired already may be the lost machine under an earlier name, so it loses its key, and joins again with a new certificate from the site.
 
-**Test.** None yet.
+**Test.** `WhoMayJoinTest.hostsThatSharedACertificateWithAShutOutOneReturnFromRetirement`.

@@ -6,6 +6,7 @@
 
 **Cause.** The first upgrade [stores the shut-out by itself](let-in-revives-leaked-key.md), in a field that 0.3.0 keeps and does not change. `RosterRules.recognise` then takes the new certificate, which is dated back by a day, for one from before the shut-out, and bars its key for good.
 
-**Fix.** None yet. It is a [known issue](../../docs/known-issues.md).
+**Fix.** An entry notes the name under which it was shut out, in a field that 0.3.0 also keeps. A new leader that finds the note on an entry in another state lifts that shut-out. The old key stays refused.
+Lifting it for any listed name was rejected: 0.3.0 cannot see the shut-out of an unlisted name, so a stolen host could have joined meanwhile.
 
-**Test.** None yet.
+**Test.** `RosterRulesTest.aLetInByTheLastReleaseStandsAfterAnUpgradeAndTheOldKeyStaysOut` and `joiningUnderTheLastReleaseLiftsNoShutOutThatItCouldNotSee`.

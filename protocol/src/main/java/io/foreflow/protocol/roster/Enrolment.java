@@ -24,8 +24,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,9 +38,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class Enrolment {
     private static final Duration RETRY_MAX = Duration.ofSeconds(5);
+
+    /** A machine that boots may pass through several names, and each that joined would stay in the roster. */
+    private static final int RENAMED_QUESTIONS_MIN = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
 
     private final JoinSettings settings;
+    private final Supplier<JoinedFiles> presentFiles;
     private final RosterClient client;
     private final Whereabouts whereabouts;
     private final Errand saving = new Errand("roster-copy", "Keeping a copy of the roster", this::saveNewest);
@@ -58,6 +65,7 @@ public final class Enrolment {
     private Optional<X509Certificate> replaced = Optional.empty();
 
     private Roster followed;
+    private int renamedQuestions;
 
     /** The hosts of the last topology that the agent was given. */
     private List<Member> told = List.of();
@@ -68,13 +76,23 @@ public final class Enrolment {
             Path state,
             List<Address> controllers,
             BiFunction<String, String, Optional<String>> racks) {
+        this(settings, () -> settings.filesIn(state), controllers, racks);
+    }
+
+    /** @param presentFiles those of the name that the machine has at the call */
+    public Enrolment(
+            JoinSettings settings,
+            Supplier<JoinedFiles> presentFiles,
+            List<Address> controllers,
+            BiFunction<String, String, Optional<String>> racks) {
+        this.presentFiles = presentFiles;
         this.settings = settings;
         this.whereabouts = new Whereabouts(settings, controllers, racks, Whereabouts.Addresses.OF_THIS_MACHINE);
-        this.files = settings.filesIn(state);
+        this.files = presentFiles.get();
         this.saved = files.load();
         this.newest = saved;
         this.followed = saved.roster();
-        this.client = new RosterClient(controllers, followed, saved.term());
+        this.client = new RosterClient(controllers, followed, saved.term(), saved.seal());
     }
 
     /** Returns the topology to start with: at once if this host has joined before, and otherwise once a leader has taken it. */
@@ -90,7 +108,7 @@ public final class Enrolment {
                 }
                 Thread.sleep(ThreadLocalRandom.current().nextLong(millis / 2, millis));
             }
-            files = settings.filesIn(files.directory());
+            files = presentFiles.get();
         }
         followed = saved.roster();
         told = followed.members();
@@ -104,15 +122,26 @@ public final class Enrolment {
      * @param restart is called if this host or its rack gets another number, or if it must join under a new name
      */
     public RosterWatch follow(Network network, IntSupplier guide, Consumer<Topology> changed, Runnable restart) {
+        String addressAtStart = followed.numberedBy(
+                        network.certificates().orElseThrow().own())
+                .map(Member::getAddress)
+                .orElse("");
         Chores.Step step = () -> {
             Certificates own = network.certificates().orElseThrow();
             looking.send();
             try {
                 ask(own, guide.getAsInt() < 0);
-                rivalry.ifPresent(cause -> restartIfRenamed(restart));
+                boolean hasMoved = whereabouts
+                        .last()
+                        .filter(place -> !place.address().equals(addressAtStart))
+                        .isPresent();
+                restartIfRenamed(
+                        restart,
+                        () -> rivalry.isPresent()
+                                || (hasMoved && renamedQuestions >= RENAMED_QUESTIONS_MIN && couldJoinAgain()));
                 keepUp(own, changed, restart);
             } catch (RosterClient.RefusedException e) {
-                restartIfRenamed(restart);
+                restartIfRenamed(restart, () -> true);
                 listen(own);
                 throw e;
             } finally {
@@ -136,7 +165,7 @@ public final class Enrolment {
         String certificate = files.findNumber().isPresent()
                 ? askAsMember(Certificates.read(files.tls()), claim)
                 : askAsNewcomer(claim, files.key(), "");
-        newest = new Copy(client.roster(), client.term(), certificate);
+        newest = new Copy(client.roster(), client.term(), client.seal(), certificate);
         saveNewest();
     }
 
@@ -150,7 +179,7 @@ public final class Enrolment {
         // A leader whose clock is far behind signs certificates that have expired.
         boolean takesIt = !given.isEmpty() && (isGood(renewed(own, given)) || !isGood(shown));
         replaced = Optional.of(own.own());
-        newest = new Copy(client.roster(), client.term(), takesIt ? given : unread);
+        newest = new Copy(client.roster(), client.term(), client.seal(), takesIt ? given : unread);
         rivalry = client.rivalry();
     }
 
@@ -198,12 +227,24 @@ public final class Enrolment {
         }
     }
 
-    /** A machine that is made from an image often gets its own name only after its agent has started. */
-    private void restartIfRenamed(Runnable restart) {
-        String name = settings.filesIn(files.directory()).name();
-        if (!name.equals(files.name())) {
+    /**
+     * A machine that is made from an image often gets its own name only after its agent has started. One that shows no sign of being a
+     * copy runs on under its old name, since a restart cancels its transfers.
+     */
+    private void restartIfRenamed(Runnable restart, BooleanSupplier isWorthIt) {
+        String name = presentFiles.get().name();
+        renamedQuestions = name.equals(files.name()) ? 0 : renamedQuestions + 1;
+        if (renamedQuestions > 0 && isWorthIt.getAsBoolean()) {
             LOG.warn("Stopping, to be started again: this machine is now named {}", name);
             restart.run();
+        }
+    }
+
+    private boolean couldJoinAgain() {
+        try {
+            return isGood(settings.readCredentials());
+        } catch (BadInputException removed) {
+            return false;
         }
     }
 

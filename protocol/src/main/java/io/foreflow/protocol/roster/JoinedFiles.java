@@ -1,5 +1,6 @@
 package io.foreflow.protocol.roster;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.model.NodeId;
@@ -25,8 +26,8 @@ public record JoinedFiles(Path directory, String name) {
      * @param term of the leader that it is from
      * @param certificate empty unless the host has a new one
      */
-    record Copy(Roster roster, int term, String certificate) {
-        static final Copy NONE = new Copy(Roster.EMPTY, 0, "");
+    record Copy(Roster roster, int term, ByteString seal, String certificate) {
+        static final Copy NONE = new Copy(Roster.EMPTY, 0, ByteString.EMPTY, "");
     }
 
     public TlsFiles tls() {
@@ -74,7 +75,9 @@ public record JoinedFiles(Path directory, String name) {
         try {
             RosterAnswer copy = RosterAnswer.parseFrom(Files.readAllBytes(rosterFile()));
             Roster roster = Roster.EMPTY.with(copy.getChange());
-            return roster.checksum() == copy.getChecksum() ? new Copy(roster, copy.getTerm(), "") : Copy.NONE;
+            return roster.checksum() == copy.getChecksum()
+                    ? new Copy(roster, copy.getTerm(), copy.getSeal(), "")
+                    : Copy.NONE;
         } catch (IOException e) {
             return Copy.NONE;
         }
@@ -97,6 +100,7 @@ public record JoinedFiles(Path directory, String name) {
                             .setChange(roster.since(0))
                             .setChecksum(roster.checksum())
                             .setTerm(copy.term())
+                            .setSeal(copy.seal())
                             .build()
                             .toByteArray());
             DurableFile.writePublic(tls().authority(), roster.charter().getAuthorities());

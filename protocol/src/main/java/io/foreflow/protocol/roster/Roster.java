@@ -7,6 +7,7 @@ import io.foreflow.common.settings.Rate;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.wire.roster.Bar;
 import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Extent;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.RosterChange;
 import java.security.MessageDigest;
@@ -55,6 +56,22 @@ public record Roster(long version, List<Member> members, Charter charter) {
         CRC32C sum = new CRC32C();
         sum.update(since(0).toByteArray());
         return (int) sum.getValue();
+    }
+
+    public Extent extent() {
+        return Extent.newBuilder()
+                .setHosts(members.size())
+                .setVoiding(charter.getVoiding())
+                .setLetIns(charter.getBarsCount() - (int) standingBars().count())
+                .build();
+    }
+
+    /** Whether a copy of that extent has something that this roster has lost. */
+    public boolean isShortOf(Extent other) {
+        Extent own = extent();
+        return own.getHosts() < other.getHosts()
+                || own.getVoiding() < other.getVoiding()
+                || own.getLetIns() < other.getLetIns();
     }
 
     /** Takes a pass over the hosts, so keep the result. Steering needs a topology file, so this has one spine and no marks. */

@@ -2,6 +2,7 @@ package io.foreflow.protocol.roster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
@@ -51,6 +52,7 @@ public final class RosterClient implements AutoCloseable {
     private Roster roster;
     private int checksum;
     private int term;
+    private ByteString seal;
     private Duration period = Duration.ofSeconds(1);
     private int controller;
     private boolean answered;
@@ -59,11 +61,12 @@ public final class RosterClient implements AutoCloseable {
     private volatile int leader = -1;
 
     public RosterClient(List<Address> controllers, Roster known) {
-        this(controllers, known, 0);
+        this(controllers, known, 0, ByteString.EMPTY);
     }
 
     /** @param term of the leader that the copy is from */
-    RosterClient(List<Address> controllers, Roster known, int term) {
+    RosterClient(List<Address> controllers, Roster known, int term, ByteString seal) {
+        this.seal = seal;
         this.term = term;
         this.controllers = controllers;
         this.roster = known;
@@ -93,6 +96,10 @@ public final class RosterClient implements AutoCloseable {
 
     int term() {
         return term;
+    }
+
+    ByteString seal() {
+        return seal;
     }
 
     /** Whether {@link #roster} is a leader's word, and no longer the copy that this began with. */
@@ -156,8 +163,8 @@ public final class RosterClient implements AutoCloseable {
             close();
             dial(as);
         }
-        RosterAnswer answer = exchange(
-                question.clone().setVersion(roster.version()).clearWitness().build());
+        RosterAnswer answer = exchangeOfferingCopy(
+                question.clone().setVersion(roster.version()).clearWitness());
         boolean differs = answer.getChecksum() != checksum;
         Roster next = differs ? roster.with(answer.getChange()) : roster;
         if (answer.getTerm() < term || (differs && next.checksum() != answer.getChecksum())) {
@@ -172,11 +179,25 @@ public final class RosterClient implements AutoCloseable {
         }
         roster = next;
         checksum = answer.getChecksum();
+        seal = answer.getSeal();
         answered = true;
         rivalry = answer.getRivalry();
         term = answer.getTerm();
         period = Duration.ofMillis(answer.getPeriodMillis());
         return answer.getCertificate();
+    }
+
+    /** A leader takes back what it has lost before it hears the claim, so that hosts keep their numbers. */
+    private RosterAnswer exchangeOfferingCopy(RosterQuestion.Builder question) throws IOException {
+        RosterAnswer answer = exchange((seal.isEmpty() ? question : question.setExtent(roster.extent())).build());
+        if (!answer.getWantsCopy()) {
+            return answer;
+        }
+        RosterQuestion bare = question.clearExtent().build();
+        RosterQuestion withCopy = question.setCopy(roster.since(0).toByteString())
+                .setCopySeal(seal)
+                .build();
+        return exchange(withCopy.getSerializedSize() <= Protocol.TO_CONTROLLER_MAX_BYTES ? withCopy : bare);
     }
 
     private void dial(Certificates as) throws IOException {
@@ -206,7 +227,7 @@ public final class RosterClient implements AutoCloseable {
         RosterAnswer answer = RosterAnswer.parseFrom(bytes);
         if (!answer.getRefusal().isEmpty()) {
             throw new RefusedException(answer.getRefusal());
-        } else if (!answer.hasChange()) {
+        } else if (!answer.hasChange() && !answer.getWantsCopy()) {
             throw new IOException("it does not lead");
         }
         return answer;

@@ -126,6 +126,11 @@ public final class RosterWatch implements AutoCloseable {
         });
     }
 
+    /** Whether it has been closed, and its last question is over. */
+    public boolean hasEnded() {
+        return thread.isShutdown();
+    }
+
     private void run() {
         // Until there is an answer, each try costs every controller a handshake.
         waitMillis = Math.max(waitMillis, Math.min(2 * waitMillis, RETRY_MAX_MILLIS));

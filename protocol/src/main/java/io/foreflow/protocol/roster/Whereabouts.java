@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -23,10 +22,7 @@ final class Whereabouts {
 
     /** Lists a machine's addresses. */
     interface Addresses {
-        /** A real interface mostly comes before those that containers add. */
-        Addresses OF_THIS_MACHINE = () -> NetworkInterface.networkInterfaces()
-                .sorted(Comparator.comparingInt(NetworkInterface::getIndex))
-                .flatMap(NetworkInterface::inetAddresses);
+        Addresses OF_THIS_MACHINE = () -> ThisMachine.interfaces().stream().flatMap(NetworkInterface::inetAddresses);
 
         Stream<InetAddress> list() throws IOException;
     }

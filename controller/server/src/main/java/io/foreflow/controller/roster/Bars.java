@@ -1,6 +1,7 @@
 package io.foreflow.controller.roster;
 
 import com.google.protobuf.ByteString;
+import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Bar;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Member;
@@ -22,6 +23,50 @@ final class Bars {
                 .forEach(member ->
                         bar.addKeyDigests(member.getKeyDigest()).addSiteKeyDigests(member.getSiteKeyDigest()));
         return merge(charter, Charter.newBuilder().addBars(bar).build());
+    }
+
+    /** Adds a key, which a host of this name had after that voiding, to the name's standing shut-outs that came later. */
+    static Charter addKey(Charter charter, String name, ByteString key, long voiding) {
+        Charter.Builder known = Charter.newBuilder();
+        charter.getBarsList().stream()
+                .filter(bar -> stands(bar, name) && voiding < bar.getVoiding())
+                .forEach(bar -> known.addBars(bar.toBuilder().addKeyDigests(key)));
+        return known.getBarsCount() == 0 ? charter : merge(charter, known.build());
+    }
+
+    /** Whether a standing shut-out has this host's name, and its key if it has one. */
+    static boolean cover(Charter charter, Member member) {
+        ByteString key = member.getKeyDigest();
+        return charter.getBarsList().stream()
+                .anyMatch(bar -> stands(bar, member.getName())
+                        && (key.isEmpty() || bar.getKeyDigestsList().contains(key)));
+    }
+
+    /** The hosts, in the states that this charter leaves them. */
+    static List<Member> enforce(Charter charter, List<Member> members) {
+        Roster roster = new Roster(0, members, charter);
+        return members.stream()
+                .map(member -> {
+                    if (roster.barsName(member.getName())) {
+                        return member.toBuilder()
+                                .setState(Member.State.SHUT_OUT)
+                                .setShutOutAs(member.getName())
+                                .build();
+                    }
+                    Member free = member.toBuilder().clearShutOutAs().build();
+                    return member.getState() == Member.State.SHUT_OUT || roster.barsKey(member.getKeyDigest())
+                            ? released(free)
+                            : free;
+                })
+                .toList();
+    }
+
+    /** The entry, with no key that may speak as it. */
+    static Member released(Member member) {
+        return member.toBuilder()
+                .setState(Member.State.RETIRED)
+                .clearKeyDigest()
+                .build();
     }
 
     /** Lifts the name's shut-outs, and those that came with them. */
@@ -52,6 +97,10 @@ final class Bars {
                 .clearBars()
                 .addAllBars(all.values())
                 .build();
+    }
+
+    private static boolean stands(Bar bar, String name) {
+        return !bar.getLifted() && bar.getName().equalsIgnoreCase(name);
     }
 
     private static Bar unite(Bar one, Bar other) {

@@ -2,6 +2,7 @@ package io.foreflow.controller.roster;
 
 import static io.foreflow.controller.roster.RosterRules.require;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
@@ -27,6 +28,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +46,7 @@ final class Desk {
     private final Network network;
     private final IntSupplier askers;
     private final InstantSource clock;
+    private final LongSupplier clockNanos;
     private final Rivals rivals = new Rivals();
 
     /** Empty in a cluster with a topology file, whose roster has only who is shut out. */
@@ -54,8 +58,16 @@ final class Desk {
     private long lossTerm;
     private long summedVersion = -1;
     private int checksum;
+    private ByteString seal = ByteString.EMPTY;
 
-    Desk(RosterLog replica, Network network, Optional<Signing> signing, IntSupplier askers, InstantSource clock) {
+    Desk(
+            RosterLog replica,
+            Network network,
+            Optional<Signing> signing,
+            IntSupplier askers,
+            InstantSource clock,
+            LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
         this.clock = clock;
         this.askers = askers;
         this.replica = replica;
@@ -76,14 +88,22 @@ final class Desk {
             if (!takeOffice()) {
                 return answer.build();
             }
+            if (signing.isPresent() && replica.roster().isShortOf(question.getExtent())) {
+                return answer.setWantsCopy(true).build();
+            }
+            takeBack(question.getCopy(), question.getCopySeal());
             RosterAnswer own = serve(question, asker);
             if (outlastsLoss(question, asker)) {
                 answer.mergeFrom(own);
                 Roster roster = replica.roster();
-                checksum = roster.version() == summedVersion ? checksum : roster.checksum();
-                summedVersion = roster.version();
+                if (roster.version() != summedVersion) {
+                    checksum = roster.checksum();
+                    seal = signing.map(present -> present.seal(roster)).orElse(ByteString.EMPTY);
+                    summedVersion = roster.version();
+                }
                 answer.setChange(roster.since(question.getVersion()))
                         .setChecksum(checksum)
+                        .setSeal(seal)
                         .setTerm((int) term)
                         .setPeriodMillis((int) period().toMillis());
             }
@@ -112,11 +132,30 @@ final class Desk {
         long leading = replica.term();
         if (leading != 0 && leading != term) {
             term = leading;
-            termStartNanos = System.nanoTime();
+            termStartNanos = clockNanos.getAsLong();
             heardNanosByName.clear();
+            commit(rules().reconcile());
             updateCharter();
         }
         return leading != 0;
+    }
+
+    /** The seal speaks for the copy, whoever brings it. */
+    private void takeBack(ByteString copy, ByteString itsSeal) throws IOException {
+        if (signing.isEmpty()
+                || copy.isEmpty()
+                || authorities().noneMatch(authority -> Signing.isSealedBy(copy, itsSeal, authority))) {
+            return;
+        }
+        Roster lost = Roster.EMPTY.with(RosterChange.parseFrom(copy));
+        if (replica.roster().isShortOf(lost.extent())) {
+            recordLoss();
+            commit(rules().restore(lost));
+        }
+    }
+
+    private Stream<X509Certificate> authorities() {
+        return network.certificates().orElseThrow().trust().authorities().stream();
     }
 
     /**
@@ -129,13 +168,18 @@ final class Desk {
         }
         Certificates trusted = network.certificates().orElseThrow();
         Charter lost = question.getLostCharter();
-        if (trusted.trust().authorities().stream().anyMatch(authority -> Signing.isSealedBy(lost, authority))) {
+        if (authorities().anyMatch(authority -> Signing.isSealedBy(lost, authority))) {
             commit(rules().restore(lost));
         }
         Optional<NodeId> witness = Certificates.nodeOf(asker).or(() -> findFormerHost(question, asker, trusted));
         if (witness.isEmpty()) {
             return true;
         }
+        recordLoss();
+        return !replica.leaveBehind(term, witness.get(), question.getLostTerm() + UNHEARD_TERMS_MAX);
+    }
+
+    private void recordLoss() {
         if (lossTerm != term) {
             replica.recordLoss(term);
             lossTerm = term;
@@ -143,7 +187,6 @@ final class Desk {
                     "The roster has gone back, as when most controllers' disks are lost or restored. Hosts join again by themselves,"
                             + " and give back the shut-outs that they had heard of. Check those with 'foreflow hosts'");
         }
-        return !replica.leaveBehind(term, witness.get(), question.getLostTerm() + UNHEARD_TERMS_MAX);
     }
 
     /** A host whose own certificate has just failed asks with its token. A token alone is no witness of anything. */
@@ -184,19 +227,26 @@ final class Desk {
         return RosterAnswer.getDefaultInstance();
     }
 
-    /** Only the process that holds a serving host's lease moves it to another address, so a copy of its machine cannot. */
+    /**
+     * A process without a serving host's lease may be a copy of its machine. So it never changes the host's rack, and changes its
+     * address only once the machine that is listed has stopped asking.
+     */
     private RosterAnswer enrol(Claim claim, X509Certificate asker, Certificates trusted) throws IOException {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clockNanos.getAsLong();
         commit(rules().recognise(claim.getName(), asker));
         Roster roster = replica.roster();
         Optional<Member> listed = roster.numberedBy(asker)
                 .filter(own -> roster.objectionTo(asker).isEmpty())
                 .or(() -> roster.holderOf(RosterRules.keyOf(claim, asker)));
-        boolean isRival = claim.getUnguided()
-                && listed.filter(own -> own.getState() == Member.State.SERVING
-                                && !own.getAddress().equals(claim.getAddress()))
-                        .isPresent();
+        Optional<Member> contested =
+                listed.filter(own -> claim.getUnguided() && own.getState() == Member.State.SERVING);
+        long latelyNanos = nowNanos - MISSED_QUESTIONS_MIN * period().toNanos();
+        boolean isRival = contested
+                .filter(own -> !own.getAddress().equals(claim.getAddress())
+                        && heardNanosByName.getOrDefault(own.getName(), termStartNanos) - latelyNanos > 0)
+                .isPresent();
         Claim.Builder believed = claim.toBuilder();
+        contested.ifPresent(own -> believed.setRackName(own.getRackName()));
         listed.filter(own -> isRival || claim.getRemembered())
                 .ifPresent(own -> believed.setAddress(own.getAddress()).setRackName(own.getRackName()));
         commit(rules().enrol(believed.build(), asker));
@@ -207,14 +257,12 @@ final class Desk {
         }
         return RosterAnswer.newBuilder()
                 .setCertificate(signing.orElseThrow().certify(claim, asker, rules(), trusted))
-                .setRivalry(
-                        listed.map(own -> rivals.describe(own, nowNanos - MISSED_QUESTIONS_MIN * period().toNanos()))
-                                .orElse(""))
+                .setRivalry(listed.map(own -> rivals.describe(own, latelyNanos)).orElse(""))
                 .build();
     }
 
     private void updateCharter() throws IOException {
-        Charter.Builder charter = rules().charterWithAllBars().toBuilder().clearAuthorities();
+        Charter.Builder charter = replica.roster().charter().toBuilder().clearAuthorities();
         network.findTrustBeyond(charter.getTrust()).ifPresent(charter::setTrust);
         if (signing.isPresent()) {
             charter.setAuthorities(network.certificates().orElseThrow().authoritiesPem())
@@ -229,7 +277,8 @@ final class Desk {
     }
 
     private void retireAfter(Duration silence) {
-        long fromNanos = System.nanoTime() - Math.max(silence.toNanos(), MISSED_QUESTIONS_MIN * period().toNanos());
+        long fromNanos =
+                clockNanos.getAsLong() - Math.max(silence.toNanos(), MISSED_QUESTIONS_MIN * period().toNanos());
         heardNanosByName.values().removeIf(heardNanos -> heardNanos - fromNanos < 0);
         if (termStartNanos - fromNanos < 0) {
             commit(rules().retire(replica.roster().members().stream()

@@ -88,7 +88,7 @@ public final class Registrar implements AutoCloseable {
 
     /** {@code changed} hears each topology of the hosts that have joined. */
     public void start(RosterReplica replica, Consumer<Topology> changed) {
-        Desk opened = new Desk(replica, network, signing, askers::get, InstantSource.system());
+        Desk opened = new Desk(replica, network, signing, askers::get, InstantSource.system(), System::nanoTime);
         desk.complete(opened);
         if (network.certificates().isPresent()) {
             Chores.repeat(thread, 0, FOLLOW_MILLIS, "Following the roster", () -> follow(replica, changed));

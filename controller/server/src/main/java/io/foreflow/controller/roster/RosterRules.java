@@ -19,10 +19,12 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Decides what may become of the roster. A refusal is a {@link BadInputException}, for the host or the operator who asked. */
@@ -56,26 +58,33 @@ record RosterRules(Roster roster, Instant now) {
                     "another machine serves as " + member.getName()
                             + ". If that has gone, wait until it is retired, or run 'foreflow hosts --retire'");
         }
-        if (former.stream()
-                .noneMatch(member -> member.getName().equals(claim.getName())
-                        && member.getKeyDigest().equals(Roster.digestOf(credential.getPublicKey())))) {
+        Optional<Member> own = former.stream()
+                .filter(member -> member.getKeyDigest().equals(key))
+                .findFirst();
+        boolean isListed = own.filter(member -> member.getName().equals(claim.getName())
+                        && key.equals(Roster.digestOf(credential.getPublicKey())))
+                .isPresent();
+        if (!isListed) {
             requireRightTo(claim.getName(), credential);
         }
-        ByteString siteKey = isSites(credential)
-                ? Roster.digestOf(credential.getPublicKey())
-                : former.stream()
-                        .filter(member -> member.getKeyDigest().equals(key))
-                        .map(Member::getSiteKeyDigest)
-                        .findFirst()
-                        .orElse(ByteString.EMPTY);
-        Member placed =
-                place(claim, former).setKeyDigest(key).setSiteKeyDigest(siteKey).build();
+        Member.Builder entry =
+                place(claim, Stream.concat(own.stream(), former.stream()), roster.numberedBy(credential));
+        if (isSites(credential)) {
+            entry.setSiteKeyDigest(Roster.digestOf(credential.getPublicKey())).clearVoidFrom();
+        } else {
+            entry.setSiteKeyDigest(own.map(Member::getSiteKeyDigest).orElse(ByteString.EMPTY))
+                    .setVoidFrom(isListed ? own.orElseThrow().getVoidFrom() : Token.voidingsOutlasted(credential) + 1);
+        }
+        Member placed = entry.setKeyDigest(key).build();
         Stream<Member> left = former.stream()
                 .filter(member -> member.getNumber() != placed.getNumber())
-                .map(RosterRules::released);
-        RosterChange change = change(Stream.concat(left, Stream.of(placed)).toList());
+                .map(Bars::released);
+        return usable(change(Stream.concat(left, Stream.of(placed)).toList()));
+    }
+
+    /** Every replica will make a topology of it, and none could go on if that failed. */
+    private RosterChange usable(RosterChange change) {
         try {
-            // Every replica will make a topology of it, and none could go on if that failed.
             Topology unused = roster.with(change).topology();
         } catch (IllegalArgumentException e) {
             throw new BadInputException(String.valueOf(e.getMessage()), e);
@@ -84,8 +93,12 @@ record RosterRules(Roster roster, Instant now) {
     }
 
     RosterChange obey(Order order) {
-        long voiding =
-                Math.max(roster.charter().getVoiding() + 1, Math.max(order.getVoidingMin(), now.getEpochSecond()));
+        // No token that a host has joined with outlasts it, however far ahead its maker's clock was.
+        long voiding = LongStream.concat(
+                        LongStream.of(roster.charter().getVoiding() + 1, order.getVoidingMin(), now.getEpochSecond()),
+                        roster.members().stream().mapToLong(Member::getVoidFrom))
+                .max()
+                .orElseThrow();
         Charter withoutTokens = roster.charter().toBuilder().setVoiding(voiding).build();
         return switch (order.getWhatCase()) {
             case RETIRE -> retire(named(order.getRetire()));
@@ -99,60 +112,65 @@ record RosterRules(Roster roster, Instant now) {
 
     /** Takes back what a log that has gone back had voided, shut out and let in. */
     RosterChange restore(Charter lost) {
-        return enforce(Bars.merge(roster.charter(), lost));
+        return enforce(roster.members(), Bars.merge(roster.charter(), lost));
     }
 
-    /** The charter, with a bar for each host that a stored roster of 0.3.0 shuts out by its state alone. */
-    Charter charterWithAllBars() {
+    /** The same, and the hosts that it had. */
+    RosterChange restore(Roster lost) {
+        Roster merged = Restoration.merge(roster, lost);
+        return usable(enforce(merged.members(), merged.charter()));
+    }
+
+    /** Makes the bars agree with what a leader of 0.3.0 has shut out or let in, which it does by hosts' states alone. */
+    RosterChange reconcile() {
         Charter charter = roster.charter();
         for (Member member : roster.members()) {
-            if (member.getState() == Member.State.SHUT_OUT && !roster.barsName(member.getName())) {
+            String name = member.getShutOutAs();
+            if (!name.isEmpty()
+                    && !(member.getState() == Member.State.SHUT_OUT
+                            && member.getName().equals(name))) {
+                charter = Bars.lift(charter, name);
+            }
+        }
+        for (Member member : roster.members()) {
+            if (member.getState() == Member.State.SHUT_OUT && !Bars.cover(charter, member)) {
                 charter = Bars.add(charter, member.getName(), roster.members());
             }
         }
-        return charter;
+        return enforce(roster.members(), charter);
     }
 
-    /** The name need not be listed, since the roster forgets hosts. Other names under which the same machine has joined go with it. */
+    /**
+     * The name need not be listed, since the roster forgets hosts. Other names under which the same machine has joined go with it.
+     * A retired host with its certificate from the site may be that machine at an earlier address, and so must join again.
+     */
     private RosterChange shutOut(String name, Charter withoutTokens) {
         requireWellFormed(name);
         Charter charter = Bars.add(withoutTokens, name, roster.members());
+        List<Member> members = new ArrayList<>(roster.members());
         for (Member lost : listedAs(name)) {
             for (Member other : roster.members()) {
-                if (!lost.getSiteKeyDigest().isEmpty()
+                boolean sharesCertificate = !lost.getSiteKeyDigest().isEmpty()
                         && other.getSiteKeyDigest().equals(lost.getSiteKeyDigest())
-                        && other.getAddress().equals(lost.getAddress())
-                        && !other.getName().equalsIgnoreCase(name)) {
+                        && !other.getName().equalsIgnoreCase(name);
+                if (sharesCertificate && other.getAddress().equals(lost.getAddress())) {
                     charter = Bars.add(charter, other.getName(), roster.members());
+                } else if (sharesCertificate && other.getState() == Member.State.RETIRED) {
+                    members.set(other.getNumber(), Bars.released(other));
                 }
             }
         }
-        return enforce(charter);
+        return enforce(members, charter);
     }
 
     /** Lifts all that the name's shut-outs have barred, but for hosts' keys. */
     private RosterChange letIn(String name) {
         require(roster.barsName(name) || !listedAs(name).isEmpty(), "no host named " + name + " has joined");
-        return enforce(Bars.lift(roster.charter(), name));
+        return enforce(roster.members(), Bars.lift(roster.charter(), name));
     }
 
-    /** Makes the hosts' states agree with this charter. */
-    private RosterChange enforce(Charter charter) {
-        Roster next = new Roster(roster.version(), roster.members(), charter);
-        return change(
-                roster.members().stream()
-                        .map(member -> {
-                            if (next.barsName(member.getName())) {
-                                return member.toBuilder()
-                                        .setState(Member.State.SHUT_OUT)
-                                        .build();
-                            }
-                            return member.getState() == Member.State.SHUT_OUT || next.barsKey(member.getKeyDigest())
-                                    ? released(member)
-                                    : member;
-                        })
-                        .toList(),
-                charter);
+    private RosterChange enforce(List<Member> members, Charter charter) {
+        return change(Bars.enforce(charter, members), charter);
     }
 
     RosterChange retire(Stream<Member> gone) {
@@ -166,16 +184,21 @@ record RosterRules(Roster roster, Instant now) {
         long version = roster.version() + 1;
         RosterChange.Builder change = RosterChange.newBuilder();
         members.stream()
-                .filter(member -> member.getNumber() == roster.members().size()
+                .filter(member -> member.getNumber() >= roster.members().size()
                         || !member.equals(roster.members().get(member.getNumber())))
                 .sorted(Comparator.comparing(Member::getNumber))
-                .forEach(member -> change.addMembers(
-                        member.toBuilder().setVersion(version).setSinceSeconds(now.getEpochSecond())));
+                .forEach(member -> change.addMembers(dated(member).setVersion(version)));
         if (!charter.equals(roster.charter())) {
             change.setCharter(charter.toBuilder().setVersion(version));
         }
         return change.setVersion(change.hasCharter() || change.getMembersCount() > 0 ? version : roster.version())
                 .build();
+    }
+
+    /** An entry that comes back from a lost roster may bring its date, so that its number is free as soon as it would have been. */
+    private Member.Builder dated(Member member) {
+        boolean bringsDate = member.getNumber() >= roster.members().size() && member.getSinceSeconds() != 0;
+        return bringsDate ? member.toBuilder() : member.toBuilder().setSinceSeconds(now.getEpochSecond());
     }
 
     /** A node's certificate speaks for its own key alone. Any other key must have signed the name. */
@@ -190,19 +213,13 @@ record RosterRules(Roster roster, Instant now) {
     }
 
     private void requireUnbarred(String name, ByteString key, X509Certificate credential) {
-        // Hosts in service stay, since a site may have given them all one certificate.
-        List<ByteString> siteKeys = Stream.concat(
-                        Stream.of(Roster.digestOf(credential.getPublicKey())),
-                        roster.members().stream()
-                                .filter(member ->
-                                        member.getKeyDigest().equals(key) && member.getState() != Member.State.SERVING)
-                                .map(Member::getSiteKeyDigest))
-                .toList();
+        // A host that shows its own certificate stays, since a site may have given the same one to all.
+        ByteString shownKey = Roster.digestOf(credential.getPublicKey());
         roster.standingBars()
                 .forEach(bar -> require(
                         !bar.getName().equalsIgnoreCase(name)
                                 && !(isSites(credential) && Certificates.names(credential, bar.getName()))
-                                && Collections.disjoint(bar.getSiteKeyDigestsList(), siteKeys),
+                                && !bar.getSiteKeyDigestsList().contains(shownKey),
                         bar.getName() + " is shut out; see 'foreflow hosts --let-in'"));
         require(
                 !roster.barsKey(key),
@@ -214,13 +231,11 @@ record RosterRules(Roster roster, Instant now) {
         if (Certificates.nodeOf(credential).isEmpty() || !roster.barsName(name) || !isFor(credential, name)) {
             return change(List.of());
         }
-        Charter.Builder known = Charter.newBuilder();
-        roster.standingBars()
-                .filter(bar ->
-                        bar.getName().equalsIgnoreCase(name) && Token.voidingsOutlasted(credential) < bar.getVoiding())
-                .forEach(bar ->
-                        known.addBars(bar.toBuilder().addKeyDigests(Roster.digestOf(credential.getPublicKey()))));
-        return restore(known.build());
+        return restore(Bars.addKey(
+                roster.charter(),
+                name,
+                Roster.digestOf(credential.getPublicKey()),
+                Token.voidingsOutlasted(credential)));
     }
 
     /** A host's own certificate does for one that the roster has forgotten, for as long as a token of its age would. */
@@ -248,32 +263,36 @@ record RosterRules(Roster roster, Instant now) {
     }
 
     /** Nodes size their tables by number and rack, so a number never changes its rack. */
-    private Member.Builder place(Claim claim, List<Member> former) {
+    private Member.Builder place(Claim claim, Stream<Member> former, Optional<Member> lastNumber) {
         List<Member> neighbours = roster.members().stream()
                 .filter(member -> member.getRackName().equals(claim.getRackName()))
                 .toList();
         long keptFromSeconds = now.minus(NUMBER_KEPT).getEpochSecond();
-        return former.stream()
-                .filter(neighbours::contains)
+        return former.filter(neighbours::contains)
                 .findFirst()
-                .or(() -> neighbours.stream()
+                .or(() -> Stream.concat(lastNumber.filter(neighbours::contains).stream(), neighbours.stream())
                         .filter(member ->
                                 member.getState() == Member.State.RETIRED && member.getSinceSeconds() < keptFromSeconds)
                         .findFirst())
                 .map(Member::toBuilder)
-                .orElseGet(() -> newPlace(claim.getRackName(), neighbours))
+                .orElseGet(() -> newPlace(roster.members(), claim.getRackName()))
                 .setName(claim.getName())
                 .setAddress(claim.getAddress())
                 .setState(Member.State.SERVING);
     }
 
-    private Member.Builder newPlace(String rackName, List<Member> neighbours) {
-        int racks = roster.members().stream().mapToInt(Member::getRack).max().orElse(-1) + 1;
-        require(roster.members().size() < HOSTS_MAX, "the roster is full");
+    static Member.Builder newPlace(List<Member> members, String rackName) {
+        require(members.size() < HOSTS_MAX, "the roster is full");
+        int rack = members.stream()
+                .filter(member -> member.getRackName().equals(rackName))
+                .mapToInt(Member::getRack)
+                .findFirst()
+                .orElseGet(
+                        () -> members.stream().mapToInt(Member::getRack).max().orElse(-1) + 1);
         return Member.newBuilder()
-                .setNumber(roster.members().size())
+                .setNumber(members.size())
                 .setRackName(rackName)
-                .setRack(neighbours.isEmpty() ? racks : neighbours.get(0).getRack());
+                .setRack(rack);
     }
 
     private List<Member> listedAs(String name) {
@@ -290,13 +309,6 @@ record RosterRules(Roster roster, Instant now) {
 
     private RosterChange change(List<Member> members) {
         return change(members, roster.charter());
-    }
-
-    private static Member released(Member member) {
-        return member.toBuilder()
-                .setState(Member.State.RETIRED)
-                .clearKeyDigest()
-                .build();
     }
 
     private static boolean isAsClaimed(Member member, Claim claim) {

@@ -86,17 +86,30 @@ final class Signing {
 
     /** Leaves a seal that is good as it is, since no two signatures are alike. */
     Charter seal(Charter charter) {
-        NodeKey key = new NodeKey(signer.authority().getPublicKey(), signer.key());
         return isSealedBy(charter, signer.authority())
                 ? charter
-                : charter.toBuilder()
-                        .setSeal(ByteString.copyFrom(key.sign(sealedPart(charter))))
-                        .build();
+                : charter.toBuilder().setSeal(sign(sealedPart(charter))).build();
+    }
+
+    ByteString seal(Roster roster) {
+        return sign(labelled(roster.since(0).toByteString()));
+    }
+
+    static boolean isSealedBy(ByteString roster, ByteString seal, X509Certificate authority) {
+        return NodeKey.hasSigned(authority.getPublicKey(), labelled(roster), seal.toByteArray());
     }
 
     static boolean isSealedBy(Charter charter, X509Certificate authority) {
         return NodeKey.hasSigned(
                 authority.getPublicKey(), sealedPart(charter), charter.getSeal().toByteArray());
+    }
+
+    private ByteString sign(byte[] message) {
+        return ByteString.copyFrom(new NodeKey(signer.authority().getPublicKey(), signer.key()).sign(message));
+    }
+
+    private static byte[] labelled(ByteString roster) {
+        return ByteString.copyFromUtf8("Foreflow's roster").concat(roster).toByteArray();
     }
 
     /** It begins with a label, so that nothing else which the authority signs can pass for it. */

@@ -102,4 +102,24 @@ class FaultyHostTest {
         assertThat(cluster.roster().members()).isEqualTo(before);
         assertThat(copy.sessions).hasValue(0);
     }
+
+    @Test
+    void aRenamedMachineRestartsOnlyIfItHasMovedAndCouldJoinAgain() throws Exception {
+        Host unmoved = cluster.join("unmoved");
+        cluster.join("tokenless").vanish();
+        Host tokenless = cluster.join("tokenless", "token: removed.pem, name: tokenless");
+        Host original = cluster.join("a");
+        original.vanish();
+        cluster.copy(original, "copy");
+        Host copy = cluster.join("copy", "token: token.pem, name: a").leased();
+
+        List.of(unmoved, tokenless, copy).forEach(host -> host.machineName = "renamed");
+
+        patiently().until(() -> copy.restarts.get() > 0);
+        cluster.join("later");
+        for (Host each : List.of(unmoved, tokenless)) {
+            patiently().until(() -> each.topology.hosts().size() == 4);
+            assertThat(each.restarts).hasValue(0);
+        }
+    }
 }

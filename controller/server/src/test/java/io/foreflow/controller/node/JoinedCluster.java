@@ -34,6 +34,7 @@ import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.TopologySummary;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterQuestion;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -150,6 +151,13 @@ final class JoinedCluster implements AutoCloseable {
         return order(Order.newBuilder());
     }
 
+    List<String> servingNames() {
+        return roster().members().stream()
+                .filter(member -> member.getState() == Member.State.SERVING)
+                .map(Member::getName)
+                .toList();
+    }
+
     /** As {@code foreflow token} makes it, on a machine whose clock is this far ahead. */
     Certificates newToken(String file, Duration skew) throws IOException {
         String text = Authority.existing(certificates)
@@ -253,13 +261,15 @@ final class JoinedCluster implements AutoCloseable {
         final Network network;
         final RosterWatch watch;
         final AgentClient client;
+        volatile String machineName;
         volatile Topology topology;
         private final EventLoop loop = loops.next();
         private final WarmUpAgent traffic;
         private final Map<Address, StatusServer> statusPorts = new HashMap<>();
 
         private Host(Path state, JoinSettings settings) throws InterruptedException {
-            Enrolment enrolment = new Enrolment(settings, state, listens, racks);
+            machineName = settings.filesIn(state).name();
+            Enrolment enrolment = new Enrolment(settings, () -> new JoinedFiles(state, machineName), listens, racks);
             topology = enrolment.join();
             files = settings.filesIn(state);
             number = files.number();
@@ -306,6 +316,10 @@ final class JoinedCluster implements AutoCloseable {
         void vanish() {
             if (hosts.remove(this)) {
                 watch.close();
+                patiently()
+                        .pollDelay(Duration.ZERO)
+                        .pollInterval(Duration.ofMillis(1))
+                        .until(watch::hasEnded);
                 client.close();
                 statusPorts.values().forEach(StatusServer::close);
             }

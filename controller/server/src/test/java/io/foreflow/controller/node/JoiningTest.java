@@ -157,15 +157,14 @@ class JoiningTest {
     void hostsJoinAgainWithNoTokenAfterTheControllersLoseTheirDisks() throws Exception {
         try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
             cluster.join("a").vanish();
-            Host second = cluster.join("b").leased();
-            Files.delete(cluster.root.resolve("token.pem"));
+            cluster.join("b").leased().vanish();
+            Files.move(cluster.root.resolve("token.pem"), cluster.root.resolve("newcomers.pem"));
             cluster.stopController(0);
             Files.move(cluster.root.resolve("replica0"), cluster.root.resolve("lost"));
-            cluster.start("");
+            assertThat(cluster.start("").join("new", "token: newcomers.pem, name: new").number)
+                    .isZero();
 
-            patiently().until(() -> second.restarts.get() > 0);
-            second.vanish();
-            assertThat(cluster.join("b").leased().number).isZero();
+            assertThat(cluster.join("b").leased().number).isEqualTo(1);
 
             Host displaced = cluster.join("a");
             patiently().until(() -> displaced.restarts.get() > 0);
@@ -173,7 +172,7 @@ class JoiningTest {
                     .as("sessions under the number that is now another's")
                     .hasValue(0);
             displaced.vanish();
-            assertThat(cluster.join("a").leased().number).isEqualTo(1);
+            assertThat(cluster.join("a").leased().number).isEqualTo(2);
         }
     }
 

@@ -3,12 +3,15 @@ package io.foreflow.controller.node;
 import static io.foreflow.controller.node.JoinedCluster.admits;
 import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.foreflow.common.tls.Token;
 import io.foreflow.controller.node.JoinedCluster.Host;
 import io.foreflow.wire.roster.Bar;
 import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -49,10 +52,11 @@ class LostRosterTest {
     @Test
     void nobodyAdmitsANumberThatTheRosterLacks() throws Exception {
         Host first = cluster.join("a");
+        first.vanish();
         Host forgotten = cluster.join("b");
         forgotten.vanish();
         cluster.loseLog();
-        cluster.start("");
+        cluster.start("").join("a");
 
         patiently().until(() -> admits(cluster.statuses.get(0), first.files.tls()));
         assertThat(admits(cluster.statuses.get(0), forgotten.files.tls())).isFalse();
@@ -91,16 +95,71 @@ class LostRosterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an agent takes another number only by a restart", withExceptions = AssertionError.class)
-    void aForgottenHostThatIsRenumberedRunsOnAndSoKeepsItsTransfers() throws Exception {
+    void aForgottenHostKeepsItsNumberAndItsRacksAndSoRunsOnWithItsTransfers() throws Exception {
         cluster.join("a").vanish();
-        Host second = cluster.join("b").leased();
+        Host second =
+                cluster.join("b", "token: token.pem, name: b, rack: /other").leased();
         cluster.loseLog();
         cluster.start("");
 
+        patiently().failFast(() -> second.restarts.get() > 0).until(() -> cluster.servingNames()
+                .equals(List.of("b")));
+
+        assertThat(cluster.roster().members())
+                .extracting(Member::getName, Member::getRack)
+                .containsExactly(tuple("a", 0), tuple("b", 1));
+        assertThat(second.leased().restarts).hasValue(0);
+    }
+
+    @Test
+    void aHostThatWasOffDuringAShutOutJoinsAgainAndAStrangerWithAVoidTokenIsPutOut() throws Exception {
+        cluster.join("away").vanish();
+        cluster.join("lost").vanish();
+        Host witness = cluster.join("witness");
+        long voiding =
+                cluster.order(Order.newBuilder().setShutOut("lost")).charter().getVoiding();
+        patiently().until(() -> Token.voidingsOutlasted(witness.certificates().own()) == voiding);
+        witness.vanish();
+        cluster.loseLog();
+        Host stranger = cluster.start("").join("stranger").leased();
+
+        cluster.join("witness").leased();
+        Host back = cluster.join("away");
+
         patiently()
-                .until(() -> second.restarts.get() > 0
-                        || second.topology.hosts().get(0).name().equals("b"));
+                .failFast(() -> back.watch.refusal().isPresent())
+                .until(cluster::servingNames, List.of("away", "witness")::equals);
+        patiently()
+                .until(() -> back.isLeased()
+                        && !stranger.isLeased()
+                        && stranger.watch.refusal().isPresent());
+    }
+
+    @Test
+    void hostsJoinAgainThoughTheOperatorHasRepeatedAShutOutFirst() throws Exception {
+        Host lost = cluster.join("lost");
+        lost.vanish();
+        cluster.join("sound").vanish();
+        cluster.loseLog();
+        cluster.start("").order(Order.newBuilder().setShutOut("lost"));
+
+        Host back = cluster.join("sound");
+
+        patiently().failFast(() -> back.watch.refusal().isPresent()).until(back::isLeased);
+        assertThat(cluster.order(Order.newBuilder().setLetIn("lost"))
+                        .objectionTo(lost.certificates().own()))
+                .contains("has been shut out");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an agent takes another number only by a restart", withExceptions = AssertionError.class)
+    void aForgottenHostWhoseNumberANewHostHasTakenRunsOnToo() throws Exception {
+        cluster.join("b").vanish();
+        cluster.loseLog();
+        cluster.start("").join("new");
+        Host second = cluster.join("b");
+
+        patiently().until(() -> second.restarts.get() > 0 || second.isLeased());
 
         assertThat(second.restarts).hasValue(0);
     }

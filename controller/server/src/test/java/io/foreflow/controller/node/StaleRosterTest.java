@@ -9,9 +9,11 @@ import io.foreflow.controller.raft.Replica;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.RosterAnswer;
 import io.foreflow.wire.roster.RosterQuestion;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,13 +25,13 @@ class StaleRosterTest {
     @Test
     void aHostThatIsRenumberedFirstHasTheLossRecordedAndItsTermLeftBehind() throws Exception {
         try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
-            cluster.join("a").vanish();
-            Host second = cluster.join("b").leased();
+            cluster.join("b").leased().vanish();
             ControllerStatus before = cluster.leader();
             assertThat(before.ledgerWentBack()).isZero();
             cluster.stopController(0);
             Files.move(cluster.root.resolve("replica0"), cluster.root.resolve("lost"));
-            cluster.start("");
+            cluster.start("").join("a");
+            Host second = cluster.join("b");
 
             patiently().until(() -> second.restarts.get() > 0);
 
@@ -38,14 +40,23 @@ class StaleRosterTest {
         }
     }
 
+    /** A copy from a leader of 0.3.0 has no seal, and so cannot be given back. */
     @Test
     void aHostThatKeepsItsNumberRunsOnThoughAnotherIsForgottenAndItsNumberGoesToAnotherRack() throws Exception {
         try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
-            Host first = cluster.join("a");
+            Host before = cluster.join("a");
             cluster.join("forgotten").vanish();
-            patiently().until(() -> first.topology.hosts().size() == 2);
-            cluster.stopController(0);
-            Files.move(cluster.root.resolve("replica0"), cluster.root.resolve("lost"));
+            patiently().until(() -> before.files.topology().hosts().size() == 2);
+            before.vanish();
+            Path copy = cluster.copy(before, "unsealed").directory().resolve("roster");
+            Files.write(
+                    copy,
+                    RosterAnswer.parseFrom(Files.readAllBytes(copy)).toBuilder()
+                            .clearSeal()
+                            .build()
+                            .toByteArray());
+            cluster.loseLog();
+            Host first = cluster.join("unsealed", "token: token.pem, name: a");
             cluster.start("");
 
             patiently()

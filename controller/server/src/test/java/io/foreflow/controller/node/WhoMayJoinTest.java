@@ -5,6 +5,7 @@ import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.authority.Authority;
+import io.foreflow.common.authority.Signer;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
@@ -12,6 +13,7 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.Gate;
+import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
 import io.foreflow.controller.core.Fixtures;
@@ -136,6 +138,8 @@ class WhoMayJoinTest {
     void aShutOutEndsTheHostsLeaseAndItsTokenAndOutlastsARestart() throws Exception {
         Host lost = cluster.start("").join("a").leased();
         Host other = cluster.join("b").leased();
+        Certificates ofEarlierKey = Certificates.read(
+                Authority.existing(cluster.certificates).issue(new NodeId(NodeId.Role.AGENT, 0), List.of("a")));
         try (StatusServer status = new StatusServer()) {
             Address othersPort = cluster.address();
             status.listen(othersPort, other.network, Optional::empty);
@@ -157,6 +161,7 @@ class WhoMayJoinTest {
         cluster.order(Order.newBuilder().setLetIn("a"));
         assertThat(cluster.refusalOf(lost.certificates(), cluster.claim("a", "a")))
                 .contains("key was shut out");
+        assertThat(cluster.refusalOf(ofEarlierKey, cluster.claim("a", "a"))).contains("void");
         assertThat(cluster.join("c", "token: fresh.pem, name: a").leased().number)
                 .isZero();
     }
@@ -203,6 +208,52 @@ class WhoMayJoinTest {
                 .isEmpty();
         assertThat(cluster.refusalOf(worker, cluster.claim("a", "w1"))).contains("delete host-w1.key");
         assertThat(cluster.refusalOf(worker, cluster.claim("new-key", "w1"))).isEmpty();
+    }
+
+    @Test
+    void hostsThatSharedACertificateWithAShutOutOneReturnFromRetirement() throws Exception {
+        KeyPair site = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+        signAsSite(site, "site", "site");
+        cluster.start("site_authority: site.pem");
+        Certificates shared = signAsSite(site, "all", "lost", "early", "late");
+        String keys = "site: {authority: certs/authority.pem, certificate: all.pem, key: all.pem}, name: ";
+        Host early = cluster.join("early", keys + "early");
+        Host late = cluster.join("late", keys + "late");
+        Stream.of(early, late, cluster.join("lost", keys + "lost").leased()).forEach(Host::vanish);
+        cluster.order(Order.newBuilder().setRetire("early"));
+        cluster.order(Order.newBuilder().setShutOut("lost"));
+        cluster.order(Order.newBuilder().setRetire("late"));
+
+        assertThat(cluster.refusalOf(late.certificates(), cluster.claim("late", "late")))
+                .isEmpty();
+        // One that was retired already may be the lost machine under an earlier name.
+        assertThat(cluster.refusalOf(early.certificates(), cluster.claim("early", "early")))
+                .contains("void");
+        assertThat(cluster.refusalOf(shared, cluster.claim("early", "early"))).contains("lost is shut out");
+        assertThat(cluster.refusalOf(signAsSite(site, "own", "early"), cluster.claim("early", "early")))
+                .isEmpty();
+    }
+
+    @Test
+    void aTokenWorksAtOnceThoughItAndTheVoidingBeforeItAreFromAClockThatIsAhead() throws Exception {
+        Duration skew = Duration.ofDays(3);
+        cluster.start("")
+                .order(Order.newBuilder()
+                        .setVoidTokens(true)
+                        .setVoidingMin(Instant.now().plus(skew).getEpochSecond()));
+        Path foreign = Files.writeString(
+                cluster.root.resolve("foreign.pem"),
+                new Signer(cluster.signer.authority(), NodeKey.create().privateKey())
+                        .token(
+                                Instant.now().plus(skew),
+                                skew,
+                                Long.MAX_VALUE / 2,
+                                List.of(cluster.signer.authority())));
+
+        assertThat(cluster.refusalOf(Token.read(foreign), cluster.claim("a", "a")))
+                .contains("is not signed by");
+        assertThat(cluster.refusalOf(cluster.newToken("early.pem", skew), cluster.claim("a", "a")))
+                .isEmpty();
     }
 
     @Test

@@ -25,17 +25,23 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Real leaders' desks and certificates, and played hosts, under random orders, clocks, failovers and losses of the log.
+ * Real leaders' desks and certificates, and played hosts, under random orders, reboots, addresses, clocks, failovers and losses of the log.
  * {@code -Dseeds} asks for more. {@code RandomJoiningTest} has the hosts' own code.
  */
 class RandomRosterTest implements RosterLog {
@@ -44,11 +50,13 @@ class RandomRosterTest implements RosterLog {
     private final class Machine {
         final String name;
         final NodeKey key;
-        final String address = "192.0.2." + ++serial;
+        String address = newAddress();
         final String rack = "/r" + random.nextInt(3);
         Optional<X509Certificate> certificate = Optional.empty();
         Roster copy = Roster.EMPTY;
-        boolean isClone;
+        ByteString seal = ByteString.EMPTY;
+        boolean isUnguided;
+        boolean isOff;
 
         Machine(String name, NodeKey key) {
             this.name = name;
@@ -61,18 +69,24 @@ class RandomRosterTest implements RosterLog {
                             .setName(name)
                             .setAddress(address)
                             .setRackName(rack)
-                            .setUnguided(isClone)
+                            .setUnguided(isUnguided)
                             .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
                             .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8)))));
             if (!log.contains(copy)) {
                 question.setLostTerm(1).setLostCharter(copy.charter());
             }
-            RosterAnswer answer = desk.answer(question.build(), credential).join();
+            RosterAnswer answer = desk.answer(question.setExtent(copy.extent()).build(), credential)
+                    .join();
+            if (answer.getWantsCopy()) {
+                question.clearExtent().setCopy(copy.since(0).toByteString()).setCopySeal(seal);
+                answer = desk.answer(question.build(), credential).join();
+            }
             if (!answer.getCertificate().isEmpty()) {
                 certificate =
                         Optional.of(Certificates.parse(answer.getCertificate()).get(0));
             }
             copy = answer.hasChange() ? roster() : copy;
+            seal = answer.hasChange() ? answer.getSeal() : seal;
             return answer.hasChange();
         }
 
@@ -86,6 +100,7 @@ class RandomRosterTest implements RosterLog {
     private final List<Machine> shutOut = new ArrayList<>();
     private final List<String> barredNames = new ArrayList<>();
     private final List<X509Certificate> voided = new ArrayList<>();
+    private final Map<Integer, Set<String>> namesByNumber = new HashMap<>();
     private Random random;
     private Signer signer;
     private Signing signing;
@@ -94,6 +109,7 @@ class RandomRosterTest implements RosterLog {
     private X509Certificate token;
     private Desk desk;
     private long term;
+    private long nowNanos;
     private int serial;
 
     static LongStream seeds() {
@@ -133,7 +149,7 @@ class RandomRosterTest implements RosterLog {
 
     private void takeStep() throws IOException {
         Machine host = pick(sound);
-        switch (random.nextInt(9)) {
+        switch (random.nextInt(12)) {
             case 0 -> elect();
             case 1 -> loseLog();
             case 2 -> order(Order.newBuilder().setRetire(host.name));
@@ -141,6 +157,9 @@ class RandomRosterTest implements RosterLog {
             case 4 -> cloneAndRename(host);
             case 5 -> shutOut(host);
             case 6 -> letIn();
+            case 7 -> host.isOff = sound.indexOf(host) > 0;
+            case 8 -> boot(host, host.address);
+            case 9 -> boot(host, newAddress());
             default -> join("h" + serial);
         }
     }
@@ -151,11 +170,26 @@ class RandomRosterTest implements RosterLog {
         sound.add(host);
     }
 
+    /** It is listed rightly before it has a lease. */
+    private void boot(Machine host, String address) {
+        nowNanos += TimeUnit.SECONDS.toNanos(10);
+        host.address = address;
+        host.isOff = false;
+        host.isUnguided = true;
+        assertThat(host.isTaken()).as("%s after a reboot", host.name).isTrue();
+        assertServes(host);
+        host.isUnguided = false;
+    }
+
+    private String newAddress() {
+        return "10.0.%d.%d".formatted(++serial / 256, serial % 256);
+    }
+
     private void cloneAndRename(Machine original) {
         assertThat(original.isTaken()).isTrue();
         Machine clone = new Machine(original.name, original.key);
         clone.certificate = original.certificate;
-        clone.isClone = true;
+        clone.isUnguided = true;
         clone.isTaken();
         assertServes(original);
         join("h" + serial);
@@ -178,15 +212,40 @@ class RandomRosterTest implements RosterLog {
         }
     }
 
-    /** One host has heard everything. All come back in any order, and those that are shut out may be the first. */
+    /** One host has heard everything. All that run come back in any order, and a stranger or one that is shut out may be the first. */
     private void loseLog() {
         assertThat(sound.get(0).isTaken()).isTrue();
+        Roster before = roster();
         log.subList(1 + random.nextInt(log.size()), log.size()).clear();
         elect();
-        List<Machine> all = new ArrayList<>(sound);
-        all.addAll(shutOut);
-        Collections.shuffle(all, random);
-        all.forEach(Machine::isTaken);
+        List<Runnable> returns = new ArrayList<>();
+        Stream.concat(sound.stream().filter(host -> !host.isOff), shutOut.stream())
+                .forEach(host -> returns.add(host::isTaken));
+        Machine stranger = new Machine("stranger", NodeKey.create());
+        if (!voided.isEmpty() && random.nextBoolean()) {
+            returns.add(() -> stranger.isTakenWith(pick(voided)));
+        }
+        Collections.shuffle(returns, random);
+        returns.forEach(Runnable::run);
+
+        assertThat(roster().holderOf(stranger.key.publicKey())).isEmpty();
+        if (stranger.certificate.isEmpty()) {
+            sound.stream().filter(host -> !host.isOff).forEach(host -> assertKeepsNumber(host, before));
+        }
+    }
+
+    /** Copies may disagree about a number that has changed hands, or a host that has had two. */
+    private void assertKeepsNumber(Machine host, Roster before) {
+        before.holderOf(host.key.publicKey())
+                .filter(listed -> namesByNumber.get(listed.getNumber()).size() == 1)
+                .filter(listed -> namesByNumber.values().stream()
+                                .filter(names -> names.contains(host.name))
+                                .count()
+                        == 1)
+                .ifPresent(listed -> assertThat(
+                                roster().holderOf(host.key.publicKey()).orElseThrow())
+                        .extracting(Member::getNumber, Member::getRack)
+                        .containsExactly(listed.getNumber(), listed.getRack()));
     }
 
     private void voidTokens(Order.Builder order) throws IOException {
@@ -208,7 +267,8 @@ class RandomRosterTest implements RosterLog {
 
     private void elect() {
         term++;
-        desk = new Desk(this, network, Optional.of(signing), () -> 0, InstantSource.fixed(wrongTime()));
+        desk = new Desk(this, network, Optional.of(signing), () -> 0, InstantSource.fixed(wrongTime()), () -> nowNanos);
+        order(Order.newBuilder());
     }
 
     /** Wrong enough for retired hosts' numbers to be used again. */
@@ -254,5 +314,8 @@ class RandomRosterTest implements RosterLog {
     @Override
     public void commit(long led, RosterChange change) {
         log.add(roster().with(change));
+        change.getMembersList().forEach(member -> namesByNumber
+                .computeIfAbsent(member.getNumber(), any -> new HashSet<>())
+                .add(member.getName()));
     }
 }

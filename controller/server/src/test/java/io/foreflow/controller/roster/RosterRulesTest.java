@@ -106,6 +106,11 @@ class RosterRulesTest {
         makeTokenThatNamesNoVoiding();
         long made = token.getNotBefore().toInstant().getEpochSecond();
         assertThat(Token.voidingsOutlasted(token)).isEqualTo(made - 1);
+        now = Instant.ofEpochSecond(made - 1);
+        obey(Order.newBuilder().setVoidTokens(true));
+        Roster unjoined = roster;
+        join("a", "r0", "192.0.2.1");
+        roster = unjoined;
         roster = roster.with(rules().change(
                         List.of(), roster.charter().toBuilder().setVoiding(made).build()));
         now = Instant.ofEpochSecond(made - 60);
@@ -121,11 +126,55 @@ class RosterRulesTest {
                 .setState(Member.State.SHUT_OUT)
                 .build();
         roster = roster.with(rules().change(List.of(stored), roster.charter()));
-        roster = roster.with(rules().change(List.of(), rules().charterWithAllBars()));
+        roster = roster.with(rules().reconcile());
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.2")).hasMessageContaining("a is shut out");
         obey(Order.newBuilder().setLetIn("a"));
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
+    }
+
+    /** That release changes the entry, and keeps the fields that it does not know. Its number may go to another host. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "successor"})
+    void aLetInByTheLastReleaseStandsAfterAnUpgradeAndTheOldKeyStaysOut(String listedName) throws IOException {
+        join("a", "r0", "192.0.2.1");
+        obey(Order.newBuilder().setShutOut("a"));
+        changeAsTheLastRelease(roster.members().get(0).toBuilder()
+                .setState(Member.State.RETIRED)
+                .clearKeyDigest()
+                .setName(listedName));
+        makeToken(now);
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
+        join("a", "r0", "192.0.2.2");
+    }
+
+    @Test
+    void joiningUnderTheLastReleaseLiftsNoShutOutThatItCouldNotSee() throws IOException {
+        obey(Order.newBuilder().setShutOut("a"));
+        changeAsTheLastRelease(Member.newBuilder().setName("a").setAddress("192.0.2.1"));
+
+        assertThat(roster.members()).map(Member::getState).containsExactly(Member.State.SHUT_OUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 200_000})
+    void aTokenIsDatedAfterTheVoidingThatItFollowsAsTheLastReleaseRequires(int secondsLater) throws IOException {
+        obey(Order.newBuilder().setVoidTokens(true));
+        makeToken(now.plusSeconds(secondsLater));
+
+        assertThat(token.getNotBefore().toInstant().getEpochSecond())
+                .isGreaterThan(roster.charter().getVoiding());
+    }
+
+    @Test
+    void aVoidingEndsEveryTokenThatAHostHasJoinedWithWhateverItsDate() throws IOException {
+        makeTokenThatNamesNoVoiding();
+        now = token.getNotBefore().toInstant().minusSeconds(60);
+        join("a", "r0", "192.0.2.1");
+        obey(Order.newBuilder().setVoidTokens(true));
+
+        assertThat(Token.voidingsOutlasted(token)).isLessThan(roster.charter().getVoiding());
     }
 
     @Test
@@ -145,6 +194,11 @@ class RosterRulesTest {
         now = now.plusSeconds(120);
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("void");
+    }
+
+    private void changeAsTheLastRelease(Member.Builder entry) {
+        roster = roster.with(rules().change(List.of(entry.build()), roster.charter()));
+        roster = roster.with(rules().reconcile());
     }
 
     private void makeTokenThatNamesNoVoiding() throws IOException {

@@ -1,0 +1,106 @@
+package io.foreflow.controller.roster;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.protocol.roster.Roster;
+import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Merges a host's copy of a lost roster with the leader's, which is older and may have taken other hosts since the loss. */
+final class Restoration {
+    private Restoration() {}
+
+    /** Forgotten hosts come back as retired, with their keys, and with their numbers unless those have been taken. */
+    static Roster merge(Roster own, Roster lost) {
+        long voiding = lost.charter().getVoiding();
+        Charter charter = Bars.merge(own.charter(), lost.charter());
+        for (Member member : lost.members()) {
+            charter = Bars.addKey(charter, member.getName(), member.getKeyDigest(), voiding);
+        }
+        List<Member> members = new ArrayList<>(Bars.enforce(charter, withoutStrangers(own, lost)));
+        Set<ByteString> lostKeys = keysOf(lost.members());
+        members.replaceAll(member ->
+                lostKeys.contains(member.getKeyDigest()) && wasLeft(member, lost) ? Bars.released(member) : member);
+        Set<ByteString> keys = keysOf(members);
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        members.stream().filter(Restoration::hasKey).map(Member::getName).forEach(names::add);
+
+        List<Member> displaced = new ArrayList<>();
+        for (Member member : lost.members()) {
+            Member forgotten = keys.contains(member.getKeyDigest()) || names.contains(member.getName())
+                    ? Bars.released(member)
+                    : member.toBuilder()
+                            .setState(Member.State.RETIRED)
+                            .setSinceSeconds(member.getState() == Member.State.RETIRED ? member.getSinceSeconds() : 0)
+                            .setVoidFrom(voiding + 1)
+                            .build();
+            if (member.getNumber() >= members.size()) {
+                append(members, forgotten);
+            } else if (hasKey(forgotten)) {
+                Member present = members.get(member.getNumber());
+                // A copy that is behind on voidings cannot show that a retired host's number was given away.
+                boolean isTaken = present.getState() != Member.State.RETIRED
+                        || (hasKey(present)
+                                && (lostKeys.contains(present.getKeyDigest())
+                                        || voiding < own.charter().getVoiding()));
+                if (isTaken || !present.getRackName().equals(member.getRackName())) {
+                    displaced.add(forgotten);
+                } else {
+                    members.set(
+                            member.getNumber(),
+                            forgotten.toBuilder().setRack(present.getRack()).build());
+                }
+            }
+        }
+        displaced.forEach(member -> append(members, member));
+        return new Roster(own.version(), members, charter);
+    }
+
+    /** Puts out whoever has joined, since the loss, with a token or a certificate that the lost roster would have refused. */
+    private static List<Member> withoutStrangers(Roster own, Roster lost) {
+        long voiding = lost.charter().getVoiding();
+        if (voiding <= own.charter().getVoiding()) {
+            return own.members();
+        }
+        Set<ByteString> known = keysOf(lost.members());
+        Set<ByteString> barredSiteKeys = lost.standingBars()
+                .flatMap(bar -> bar.getSiteKeyDigestsList().stream())
+                .collect(Collectors.toSet());
+        return own.members().stream()
+                .map(member -> {
+                    boolean hadNoRight = (member.getVoidFrom() > 0 && member.getVoidFrom() <= voiding)
+                            || barredSiteKeys.contains(member.getSiteKeyDigest());
+                    return hadNoRight && !known.contains(member.getKeyDigest()) ? Bars.released(member) : member;
+                })
+                .toList();
+    }
+
+    /** As by a host that has moved to another rack. */
+    private static boolean wasLeft(Member entry, Roster lost) {
+        if (entry.getNumber() >= lost.members().size()) {
+            return false;
+        }
+        Member later = lost.members().get(entry.getNumber());
+        return later.getName().equals(entry.getName()) && !hasKey(later);
+    }
+
+    private static void append(List<Member> members, Member member) {
+        Member.Builder place = RosterRules.newPlace(members, member.getRackName());
+        members.add(member.toBuilder()
+                .setNumber(place.getNumber())
+                .setRack(place.getRack())
+                .build());
+    }
+
+    private static Set<ByteString> keysOf(List<Member> members) {
+        return members.stream().map(Member::getKeyDigest).collect(Collectors.toSet());
+    }
+
+    private static boolean hasKey(Member member) {
+        return !member.getKeyDigest().isEmpty();
+    }
+}
