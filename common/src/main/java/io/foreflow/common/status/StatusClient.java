@@ -119,7 +119,7 @@ public final class StatusClient implements AutoCloseable {
      * Counts in ticks of the request's own thread, and a late tick as one. So a node is not blamed for the time that this
      * process spends on loading classes or on other nodes' handshakes.
      */
-    private static void timeOut(CompletableFuture<Reply> reply, EventLoop thread, long leftMillis) {
+    public static void timeOut(CompletableFuture<?> reply, EventLoop thread, long leftMillis) {
         if (leftMillis <= 0) {
             reply.completeExceptionally(new TimeoutException());
         } else if (!reply.isDone()) {

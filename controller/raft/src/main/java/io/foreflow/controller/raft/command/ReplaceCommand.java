@@ -153,9 +153,10 @@ final class ReplaceCommand implements Callable<Integer> {
 
     private Hello.Standing requireRunning(OperatorClient client, int replica) {
         Address address = cluster.peers().get(replica);
-        Hello answer = client.ask(address)
-                .orElseThrow(() -> new BadInputException(
-                        "replica " + replica + " does not answer at " + address + "; every replica must be running"));
+        StringBuilder why = new StringBuilder();
+        Hello answer = client.ask(address, why::append)
+                .orElseThrow(() -> new BadInputException("replica " + replica + " does not answer at " + address + " ("
+                        + why + "); every replica must be running"));
         if (answer.getStanding().getGenerationsCount() == 0) {
             throw new BadInputException(address + " runs a release that is too old for this command");
         }

@@ -13,18 +13,23 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** An operator's calls to replicas. Each returns the replica's answer, or nothing if it is unreachable or refuses. */
 public final class OperatorClient implements AutoCloseable {
-    private static final int ANSWER_SECONDS = 3;
+    private static final int ANSWER_MILLIS = 3000;
 
     private final Network network;
-    private final EventLoopGroup loop = Network.eventLoops("operator", 1);
+    private final EventLoopGroup loop;
 
     public OperatorClient(Network network) {
+        this(network, Network.eventLoops("operator", 1));
+    }
+
+    /** Closing it stops the loop. */
+    public OperatorClient(Network network, EventLoopGroup loop) {
         this.network = network;
+        this.loop = loop;
     }
 
     /** Without certificates, only an address that is known to be loopback may be called. Any other call throws. */
@@ -55,21 +60,24 @@ public final class OperatorClient implements AutoCloseable {
         Network.stop(loop);
     }
 
+    /** A replica hangs up on a handshake that takes seconds, as this process's first may. So it is asked twice. */
     private Optional<Hello> call(Address replica, Hello.Builder request, Consumer<String> whyNot) {
+        return callOnce(replica, request, why -> {}).or(() -> callOnce(replica, request, whyNot));
+    }
+
+    private Optional<Hello> callOnce(Address replica, Hello.Builder request, Consumer<String> whyNot) {
         CompletableFuture<Hello> answer = new CompletableFuture<>();
-        ChannelFuture connecting = network.connect(
-                loop,
-                replica,
-                channel -> Frames.install(
-                        channel, new Call(request.setVersion(Frames.VERSION).build(), answer)));
+        ChannelFuture connecting = network.connect(loop, replica, channel -> {
+            StatusClient.timeOut(answer, channel.eventLoop(), ANSWER_MILLIS);
+            Frames.install(channel, new Call(request.setVersion(Frames.VERSION).build(), answer));
+        });
         connecting.addListener(connected -> {
             if (!connected.isSuccess()) {
                 answer.completeExceptionally(connected.cause());
             }
         });
         try {
-            return Optional.of(
-                    answer.orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS).join());
+            return Optional.of(answer.join());
         } catch (CompletionException e) {
             whyNot.accept(StatusClient.describe(e));
             return Optional.empty();
