@@ -4,6 +4,8 @@ import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.controller.raft.ReplicaStatus.Role;
+import io.foreflow.lab.protocolsim.Weather.Spell;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -146,6 +148,29 @@ class RejoiningTest {
         assertThat(restart(followers.get(1), followers.get(1).disk)).isEqualTo(Role.FOLLOWER);
         assertThat(restart(followers.get(2), new MemoryDisk(world.time))).isEqualTo(Role.RECOVERING);
         assertThat(world.leader()).contains(leader);
+    }
+
+    @Test
+    void aPieceOfASnapshotThatIsOnItsWayIsNotAskedForAgain() {
+        start(3);
+        IntStream.range(0, 5).forEach(job -> world.jobs.submit());
+        world.time.runFor(20 * SECOND);
+        ControllerMachine follower = followers.get(0);
+        world.weather.cast(
+                new Spell((from, to) -> from == leader && to == follower, 0, 0, 1, SECOND / 10, SECOND / 10 + 1),
+                60 * SECOND);
+        List<Long> offsets = new ArrayList<>();
+        leader.dialler.onSend = (to, message) -> {
+            if (message.hasPiece()) {
+                offsets.add(message.getPiece().getOffset());
+            }
+        };
+
+        restart(follower, new MemoryDisk(world.time));
+        world.time.demand(
+                "it catches up", 20 * SECOND, () -> follower.replica.status().caughtUp());
+
+        assertThat(offsets).isNotEmpty().doesNotHaveDuplicates();
     }
 
     @Test

@@ -68,7 +68,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         new Directory(path).requireOwner();
     }
 
-    /** Reads what the directory holds, and changes nothing. */
+    /** Reads what the directory holds. It deletes only unfinished snapshots. */
     public StoredState recover() {
         directory.requireWritable();
         try {
@@ -78,6 +78,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
             List<LogRecord> records = new ArrayList<>();
             log.recover(records::add);
             StoredState stored = StoredState.replay(snapshots.recover(), records);
+            snapshots.deleteDrafts();
             trimOwed = stored.snapshot().getIndex() > 0;
             return stored.ballot().isEmpty()
                     ? stored

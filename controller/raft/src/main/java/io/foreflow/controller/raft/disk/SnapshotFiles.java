@@ -36,6 +36,8 @@ import java.util.zip.CheckedInputStream;
  */
 record SnapshotFiles(Directory directory) {
     static final String SNAPSHOT = "snapshot";
+    private static final String OWN_DRAFT = "snapshot.draft";
+    private static final String FETCHED_DRAFT = "snapshot.fetched";
     private static final int MAGIC = 0x4646534e;
     private static final int HEADER_BYTES = 24;
     /** Also the most that is left unsynced, so that the log's own syncs never wait long behind a snapshot. */
@@ -54,7 +56,7 @@ record SnapshotFiles(Directory directory) {
 
     /** Returns the size in bytes. */
     long save(Position position, StateMachine.Snapshot snapshot) throws IOException {
-        Path draft = directory.path().resolve("snapshot.draft");
+        Path draft = directory.path().resolve(OWN_DRAFT);
         try (FileChannel file = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
             SyncedOutput body = new SyncedOutput(file.position(HEADER_BYTES));
             OutputStream buffered = new BufferedOutputStream(body, PIECE_BYTES);
@@ -96,7 +98,7 @@ record SnapshotFiles(Directory directory) {
     }
 
     boolean write(Piece piece) throws IOException {
-        Path draft = directory.path().resolve("snapshot.fetched");
+        Path draft = directory.path().resolve(FETCHED_DRAFT);
         try (FileChannel file = FileChannel.open(draft, CREATE, WRITE)) {
             file.truncate(piece.getOffset()).position(piece.getOffset());
             Directory.writeFully(file, piece.getData().asReadOnlyByteBuffer());
@@ -113,6 +115,12 @@ record SnapshotFiles(Directory directory) {
             directory.rename(draft, directory.file(SNAPSHOT, piece.getIndex()));
         }
         return true;
+    }
+
+    /** No process goes on with another's. */
+    void deleteDrafts() throws IOException {
+        Files.deleteIfExists(directory.path().resolve(OWN_DRAFT));
+        Files.deleteIfExists(directory.path().resolve(FETCHED_DRAFT));
     }
 
     void deleteBefore(long index) throws IOException {

@@ -30,6 +30,9 @@ final class SnapshotFetch {
     private boolean writing;
     private int pausedTicks;
 
+    /** Since it last asked for a piece or got one. */
+    private long quietTicks;
+
     SnapshotFetch(ReplicaLogic.Parts parts, Consumer<Offer> onFetched) {
         this.parts = parts;
         this.onFetched = onFetched;
@@ -37,21 +40,28 @@ final class SnapshotFetch {
 
     void tick() {
         pausedTicks = Math.max(0, pausedTicks - 1);
+        quietTicks++;
     }
 
-    /** Starts over for a new offer. For a repeated one it asks again, in case a message was lost. */
+    /**
+     * Starts over for a new offer. For a repeated one it asks again, in case a message was lost, but not while a piece is
+     * likely to be on its way: on a slow link, each copy would delay the next piece and so cause more.
+     */
     void accept(Offer latest) {
         if (writing || pausedTicks > 0) {
             return;
         }
         if (offer == null || offer.term() != latest.term() || offer.index() != latest.index()) {
             offset = 0;
+        } else if (quietTicks < RaftTiming.TICKS_PER_TIMEOUT) {
+            return;
         }
         offer = latest;
         request(latest);
     }
 
     void onPiece(int from, Piece piece) {
+        quietTicks = 0;
         Offer current = offer;
         if (writing
                 || current == null
@@ -80,6 +90,7 @@ final class SnapshotFetch {
     }
 
     private void request(Offer from) {
+        quietTicks = 0;
         PieceRequest.Builder next =
                 PieceRequest.newBuilder().setIndex(from.index()).setOffset(offset);
         parts.incarnations().send(from.leader(), PeerMessage.newBuilder().setPieceRequest(next));

@@ -127,6 +127,16 @@ class DiskStorageTest {
     }
 
     @Test
+    void snapshotsThatADeadProcessHadBegunDoNotFillAQuota() throws IOException {
+        Files.write(path.resolve("snapshot.draft"), new byte[2_000_000]);
+        Files.write(path.resolve("snapshot.fetched"), new byte[2_000_000]);
+
+        startAndWrite("1MB", entry(1, 1));
+
+        assertThat(path).isDirectoryNotContaining("glob:**/snapshot*");
+    }
+
+    @Test
     void aDirectoryThatDiedBetweenASnapshotAndItsTrimStartsOverItsQuota() {
         try (DiskStorage storage = open(".")) {
             storage.saveSnapshot(Positions.of(1, 1), out -> out.write(new byte[2_000_000]))
