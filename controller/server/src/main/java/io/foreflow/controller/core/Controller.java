@@ -379,6 +379,7 @@ public final class Controller implements StateMachine {
             return Math.min(ROUND_NANOS, waitNanos);
         }
         beatNanos = nowNanos;
+        term.feed.dropOldNews(nowNanos);
         term.startBeat();
         shards.forEach(IoShard::beat);
         return ROUND_NANOS;

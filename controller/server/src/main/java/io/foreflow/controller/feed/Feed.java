@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.foreflow.protocol.feed.Seal;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Excerpt;
-import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
@@ -43,11 +42,7 @@ public final class Feed {
     /** An item is a whole plan, or else news. */
     public synchronized void append(Advice advice, long nowNanos) {
         Item item = new Item(end, advice, nowNanos);
-        while (!news.isEmpty()
-                && (newsBytes > KEPT_MAX_BYTES
-                        || nowNanos - news.firstEntry().getValue().atNanos() > KEPT_NANOS)) {
-            newsBytes -= news.pollFirstEntry().getValue().advice().getSerializedSize();
-        }
+        dropOldNews(nowNanos);
         if (advice.hasPlan()) {
             plan = item;
         } else {
@@ -55,6 +50,14 @@ public final class Feed {
             newsBytes += advice.getSerializedSize();
         }
         end = item.number() + 1;
+    }
+
+    public synchronized void dropOldNews(long nowNanos) {
+        while (!news.isEmpty()
+                && (newsBytes > KEPT_MAX_BYTES
+                        || nowNanos - news.firstEntry().getValue().atNanos() > KEPT_NANOS)) {
+            newsBytes -= news.pollFirstEntry().getValue().advice().getSerializedSize();
+        }
     }
 
     /** The log is committed up to here. All agents wait to hear that of reducers, so then it counts as an empty item. */
@@ -80,7 +83,7 @@ public final class Feed {
         return written;
     }
 
-    /** The news comes as one item. A plan never waits behind news, so it may be from beyond the excerpt's end. */
+    /** The news is merged. A plan never waits behind news, so it may be from beyond the excerpt's end. */
     Excerpt.Builder excerpt(long start, long excerptEnd) {
         Excerpt.Builder excerpt =
                 Excerpt.newBuilder().setStart(start).setEnd(excerptEnd).setCommitted(committed);
@@ -88,11 +91,14 @@ public final class Feed {
         if (start < excerptEnd && newest != null && newest.number() >= start) {
             excerpt.addItems(newest.advice());
         }
-        Collection<Item> items = news.subMap(start, excerptEnd).values();
-        if (!items.isEmpty()) {
-            Advice.Builder merged = Advice.newBuilder();
-            items.forEach(item -> merged.mergeFrom(item.advice()));
-            excerpt.addItems(merged);
+        Advice.Builder merged = null;
+        for (Item item : news.subMap(start, excerptEnd).values()) {
+            // An agent takes an item's reducers first, so a retry must not share one with the end of the attempt before
+            // it.
+            if (merged == null || (merged.getGoneCount() > 0 && item.advice().getReducersCount() > 0)) {
+                merged = excerpt.addItemsBuilder();
+            }
+            merged.mergeFrom(item.advice());
         }
         return excerpt;
     }

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -20,8 +20,11 @@ import java.util.function.Supplier;
  * at one task are both kept, so no later reducer takes an acknowledged transfer away.
  */
 public final class LoggedReducers {
-    /** About 70 MB. Further reducers are not logged, and their holders state each destination. */
-    private static final int SIZE_MAX = 4_000_000;
+    /** Four million, if they come many to an entry. Further reducers are not logged, and their holders state each destination. */
+    private static final long HEAP_MAX_BYTES = 96_000_000;
+
+    private static final long BATCH_BYTES = 400;
+    private static final long REDUCER_BYTES = 17;
 
     /** @param isFresh whether it stands where its entry put it, and has not been kept on */
     private record Batch(StoredReducers reducers, long dueEntry, boolean isFresh) {}
@@ -30,7 +33,7 @@ public final class LoggedReducers {
     private final Deque<Batch> batches = new ArrayDeque<>();
 
     private final LongPredicate hasTransfers;
-    private final AtomicInteger size = new AtomicInteger();
+    private final AtomicLong heapBytes = new AtomicLong();
     private long entries;
 
     /** @param hasTransfers whether a shuffle has any in the ledger */
@@ -73,7 +76,7 @@ public final class LoggedReducers {
 
     /** Safe from any thread. */
     public boolean hasRoom() {
-        return size.get() < SIZE_MAX;
+        return heapBytes.get() < HEAP_MAX_BYTES;
     }
 
     public void apply(StoredReducers reducers) {
@@ -85,7 +88,7 @@ public final class LoggedReducers {
         entries++;
         while (!batches.isEmpty() && batches.getFirst().dueEntry() <= entries) {
             StoredReducers due = batches.removeFirst().reducers();
-            size.addAndGet(-due.getShuffleCount());
+            heapBytes.addAndGet(-bytesOf(due));
             keep(select(due, hasTransfers), Protocol.REDUCER_KEPT_ENTRIES, false);
         }
     }
@@ -102,17 +105,21 @@ public final class LoggedReducers {
 
     public void restore(CodedInputStream in, int count) throws IOException {
         batches.clear();
-        size.set(0);
+        heapBytes.set(0);
         for (int i = 0; i < count; i++) {
             StoredReducers stored = StoredReducers.parseFrom(in.readByteArray());
             keep(stored, stored.getEntriesLeft(), false);
         }
     }
 
+    private static long bytesOf(StoredReducers reducers) {
+        return BATCH_BYTES + REDUCER_BYTES * reducers.getShuffleCount();
+    }
+
     private void keep(StoredReducers reducers, long forEntries, boolean isFresh) {
         if (reducers.getShuffleCount() > 0) {
             batches.addLast(new Batch(reducers, entries + forEntries, isFresh));
-            size.addAndGet(reducers.getShuffleCount());
+            heapBytes.addAndGet(bytesOf(reducers));
         }
     }
 }

@@ -82,6 +82,18 @@ class BeatsTest {
         assertThat(sent.get(0).size()).isBetween(1_000_000, 1_100_000);
     }
 
+    /** An agent takes an item's reducers before those that are gone. */
+    @Test
+    void theNewsOfARetryComesAfterTheEndOfTheAttemptBeforeIt() {
+        Advice retry = news(0, 1);
+        Advice gone = Advice.newBuilder().addGone(retry.getReducers(0)).build();
+        feed.append(gone, 0);
+        feed.append(retry, 0);
+        join();
+
+        assertThat(beat()).containsExactly(gone, retry);
+    }
+
     @Test
     void agentsThatKeepJoiningShareLargeSnapshots() {
         feed.append(news(0, 30_000), 0);
