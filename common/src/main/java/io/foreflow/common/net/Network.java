@@ -184,9 +184,14 @@ public final class Network {
 
     /** Blocks until bound. {@code setUp} adds each accepted connection's handlers, which see only decrypted bytes. */
     public Channel listen(EventLoopGroup loops, Address address, Consumer<Channel> setUp) {
+        return listen(server(loops), address, setUp);
+    }
+
+    /** The same, for a server with options of its own. */
+    public Channel listen(ServerBootstrap server, Address address, Consumer<Channel> setUp) {
         requireAllowed(address);
         return bind(
-                server(loops).childHandler(initializer(channel -> {
+                server.childHandler(initializer(channel -> {
                     secure(channel, true, ImmediateExecutor.INSTANCE, Gate.Door.VISIT, List.of());
                     setUp.accept(channel);
                 })),

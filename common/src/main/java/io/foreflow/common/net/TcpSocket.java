@@ -20,16 +20,25 @@ import org.slf4j.LoggerFactory;
  */
 public record TcpSocket(InetSocketAddress local, InetSocketAddress remote, long uid, long inode) {
     private static final String ESTABLISHED = "01";
+    private static final String LISTENING = "0A";
     private static final Logger LOG = LoggerFactory.getLogger(TcpSocket.class);
 
     /** A table is not read in one instant, so on a busy machine it may lack a socket that is there. */
     public static List<TcpSocket> established() {
+        return inState(ESTABLISHED);
+    }
+
+    public static List<TcpSocket> listening() {
+        return inState(LISTENING).stream().distinct().toList();
+    }
+
+    private static List<TcpSocket> inState(String state) {
         List<TcpSocket> sockets = new ArrayList<>();
         for (String table : List.of("tcp", "tcp6")) {
             try {
                 for (String line : Files.readAllLines(Path.of("/proc/net", table))) {
                     String[] fields = line.strip().split(" +", -1);
-                    if (fields[3].equals(ESTABLISHED)) {
+                    if (fields[3].equals(state)) {
                         sockets.add(new TcpSocket(
                                 parse(fields[1]),
                                 parse(fields[2]),

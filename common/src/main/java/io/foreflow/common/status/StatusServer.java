@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -95,9 +96,20 @@ public final class StatusServer implements AutoCloseable {
      * so it must not block.
      */
     public int listen(Address address, Network network, Supplier<Optional<String>> adminToken) {
-        return ((InetSocketAddress) network.listen(loop, address, prepare(network, adminToken))
+        return ((InetSocketAddress) listen(Network.server(loop), address, network, adminToken)
                         .localAddress())
                 .getPort();
+    }
+
+    /** The same, for a server with options of its own. */
+    public Channel listen(
+            ServerBootstrap server, Address address, Network network, Supplier<Optional<String>> adminToken) {
+        return network.listen(server, address, prepare(network, adminToken));
+    }
+
+    /** The server's thread. */
+    public EventLoopGroup loop() {
+        return loop;
     }
 
     @Override

@@ -25,7 +25,11 @@ final class StatusPort {
                 .json("/api/controllers", Runnable::run, config::describeControllers);
         config.status()
                 .ifPresent(address -> problems.keepTrying(
-                        "There is no status port", () -> server.listen(address, network, token::get)));
+                        "There is no status port",
+                        () -> LeftPort.listen(
+                                address,
+                                server.loop(),
+                                bootstrap -> server.listen(bootstrap, address, network, token::get))));
     }
 
     /** A command may say which host it is meant for. */

@@ -10,12 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The agent's state is on a frozen file system. Whoever writes there sleeps as on a hung disk, and cannot be killed. */
 @Timeout(120)
@@ -69,14 +69,28 @@ class HungDiskIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a process keeps its sockets until its last thread has ended",
-            withExceptions = AssertionError.class)
     void thatSuccessorHasTheStatusPortToo() throws Exception {
+        Process running = first;
+        for (String mode : List.of("pass-through", "observe")) {
+            running.destroyForcibly();
+            running = agent.start("");
+
+            assertThat(agent.log()).doesNotContain("There is no status port");
+            // It hangs on saving this, and so the next has two such predecessors.
+            assertThat(agent.mode(mode)).isOne();
+            for (int connection = 0; connection < 20; connection++) {
+                assertThat(agent.modeInForce()).isEqualTo(mode);
+            }
+        }
+    }
+
+    @Test
+    void butNoAgentTakesThePortOfOneThatRuns() throws Exception {
         first.destroyForcibly();
+        agent.start("");
 
         agent.start("");
 
-        assertThat(agent.log()).doesNotContain("There is no status port");
+        assertThat(agent.log()).contains("There is no status port");
     }
 }
