@@ -4,6 +4,11 @@ import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.controller.node.JoinedCluster.Host;
+import io.foreflow.controller.raft.Replica;
+import io.foreflow.controller.raft.ReplicaConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,6 +17,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 @Tag("timed")
 class ChurnTest {
@@ -19,9 +28,13 @@ class ChurnTest {
     private static final int NEW_HOSTS = 100;
 
     @Test
-    void aHundredHostsJoinAndAThirdOfThemVanishAndNoOtherLosesItsLease() throws Exception {
+    void aHundredHostsJoinAndAThirdOfThemVanishAndNoOtherLosesItsLease(@TempDir(factory = InMemory.class) Path logs)
+            throws Exception {
         ScheduledExecutorService night = Executors.newSingleThreadScheduledExecutor();
-        try (JoinedCluster cluster = new JoinedCluster(3).start("retire_after: 8s")) {
+        try (JoinedCluster cluster = new JoinedCluster(3)) {
+            cluster.logs = (config, network, machine, onFailure) ->
+                    Replica.start(movedTo(logs, config), network, machine, onFailure);
+            cluster.start("retire_after: 8s");
             List<Host> serving = new CopyOnWriteArrayList<>();
             for (int i = 0; i < FIRST_HOSTS; i++) {
                 serving.add(cluster.join("first" + i).leased());
@@ -49,6 +62,27 @@ class ChurnTest {
             });
         } finally {
             night.shutdownNow();
+        }
+    }
+
+    private static ReplicaConfig movedTo(Path logs, ReplicaConfig config) {
+        return new ReplicaConfig(
+                config.id(),
+                config.peers(),
+                logs.resolve("replica" + config.id()),
+                config.electionTimeout(),
+                config.quota());
+    }
+
+    /** On the machine's one disk, whatever else is written can hold a commit up for longer than a lease. */
+    static final class InMemory implements TempDirFactory {
+        private static final Path MEMORY = Path.of("/dev/shm");
+
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test) throws IOException {
+            return MEMORY.toFile().getUsableSpace() > 200_000_000
+                    ? Files.createTempDirectory(MEMORY, "churn")
+                    : Files.createTempDirectory("churn");
         }
     }
 }
