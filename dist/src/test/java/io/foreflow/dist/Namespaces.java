@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** Runs scripts in {@code work}, as root and process 1 of namespaces of their own. They write to its {@code rig.log}. */
 record Namespaces(Path work) {
@@ -15,7 +16,11 @@ record Namespaces(Path work) {
 
     /** The script finds the tests' resources in {@code $RIGS}. */
     int run(String script) throws IOException, InterruptedException {
-        String command = "PATH=$PATH:/usr/sbin:/sbin timeout -s KILL 600"
+        return run(script, Duration.ofMinutes(10));
+    }
+
+    int run(String script, Duration limit) throws IOException, InterruptedException {
+        String command = "PATH=$PATH:/usr/sbin:/sbin timeout -s KILL " + limit.toSeconds()
                 + " unshare --user --map-root-user --net --pid --mount-proc --kill-child sh -ec \"$0\"";
         ProcessBuilder builder = new ProcessBuilder("sh", "-c", command, script);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
