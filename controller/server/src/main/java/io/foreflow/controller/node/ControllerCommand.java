@@ -29,9 +29,11 @@ public final class ControllerCommand implements Callable<Integer> {
         }
         ReloadedJobSetup jobs = new ReloadedJobSetup(file, config);
         jobs.start();
-        Throwable cause = new ControllerNode(config, Replica::start, jobs, new HeapGrowth()::expect)
-                .failure()
-                .join();
+        HeapGrowth heap = new HeapGrowth();
+        ControllerNode.LogStarter logs = (replica, network, machine, onFailure) ->
+                Replica.start(replica, network, new PacedSnapshots(machine, heap::awaitRoom), onFailure);
+        Throwable cause =
+                new ControllerNode(config, logs, jobs, heap::expect).failure().join();
         LoggerFactory.getLogger(ControllerCommand.class).error("This replica cannot go on", cause);
         return 1;
     }

@@ -16,6 +16,7 @@ final class HeapGrowth {
     private static final long GROWN_MAX_BYTES = 3L << 30;
 
     private static final int PIECE_BYTES = 64 << 10;
+    private static final long ROOM_BYTES = 96 << 20;
     private static final String AIM = "SoftMaxHeapSize";
 
     private final Runtime runtime = Runtime.getRuntime();
@@ -32,12 +33,19 @@ final class HeapGrowth {
         }
     }
 
+    /** Waits for a collection if the heap would otherwise grow, since it never shrinks. Safe from any thread. */
+    void awaitRoom() {
+        if (runtime.freeMemory() < ROOM_BYTES) {
+            System.gc();
+        }
+    }
+
     private void grow() {
         long neededBytes = need.look(hosts.get(), ControllerStatus.measureHeap());
         long wantedBytes = Math.min(neededBytes, Math.min(GROWN_MAX_BYTES, runtime.maxMemory() * 3 / 4));
         // Collections aim well below that, since they overshoot, unless the need is so large that they would never
         // rest.
-        long aimBytes = Math.min(wantedBytes, neededBytes * 2 / 3);
+        long aimBytes = Math.min(wantedBytes, Math.max(neededBytes * 2 / 3, (neededBytes + need.lastingBytes()) / 2));
         if (aimBytes > Long.parseLong(options.getVMOption(AIM).getValue())) {
             options.setVMOption(AIM, Long.toString(aimBytes));
         }

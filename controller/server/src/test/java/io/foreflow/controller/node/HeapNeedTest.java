@@ -15,7 +15,14 @@ class HeapNeedTest {
         assertThat(LongStream.of(100, 420, 560, 560, 328, 100).map(live -> need.look(1, live * MB)))
                 .allMatch(bytes -> bytes < 400 * MB);
 
-        assertThat(LongStream.range(0, 30).map(look -> need.look(1, 300 * MB))).endsWith(900 * MB);
+        assertThat(LongStream.range(0, 30).map(look -> need.look(1, 300 * MB))).endsWith(500 * MB);
+    }
+
+    /** The figures are those of a leader with 12.5 million transfers, and of a snapshot. All else takes 300 MB. */
+    @Test
+    void aHundredHostsFitInAGigabyteWithAllThatTheyMayAnnounce() {
+        assertThat(LongStream.range(0, 60).map(look -> need.look(100, (look == 30 ? 830 : 440) * MB)))
+                .allMatch(bytes -> bytes < 700_000_000);
     }
 
     @Test
