@@ -2,13 +2,17 @@ package io.foreflow.hook;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.rig.Fetcher;
 import io.foreflow.hook.rig.HadoopLine;
+import io.foreflow.hook.rig.Line;
 import io.foreflow.hook.rig.MapOutputs;
 import io.foreflow.hook.rig.MockAgent;
+import io.foreflow.hook.rig.Shuffle;
 import java.nio.channels.FileChannel;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,5 +37,21 @@ class LastMarksIT extends OnHost {
 
         assertThat(host.dscp()).isZero();
         fetcher.expect(outputs, 0, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NIO", "EPOLL"})
+    void aSocketGetsItsOwnDscpBack(String transport) throws Exception {
+        Shuffle shuffle = host.start(
+                        Line.SPARK_3,
+                        Map.of("spark.shuffle.io.mode", transport, "dscp", "8", "java.net.preferIPv4Stack", "true"))
+                .shuffle(0, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        shuffle.fetch(host.reducer(), 0);
+        host.mark(agent, 7);
+
+        agent.close();
+
+        assertThat(await().until(host::dscp, dscp -> dscp != 7)).isEqualTo(8);
     }
 }

@@ -2,6 +2,7 @@ package io.foreflow.hook.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.channel.ChannelOption;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.InputStreamReader;
@@ -34,6 +35,12 @@ public final class ServiceMain {
         List<TransportServerBootstrap> bootstraps = new ArrayList<>();
         if (settings.containsKey("secret")) {
             bootstraps.add(new AuthServerBootstrap(conf, new Secret(settings.get("secret"))));
+        }
+        if (settings.containsKey("dscp")) {
+            bootstraps.add((channel, calls) -> {
+                channel.config().setOption(ChannelOption.IP_TOS, Integer.getInteger("dscp") << 2);
+                return calls;
+            });
         }
         ExternalBlockHandler handler = new ExternalBlockHandler(conf, null, new RemoteBlockPushResolver(conf, null));
         System.out.println(new TransportContext(conf, handler, true)

@@ -2,6 +2,7 @@ package io.foreflow.hook.hadoop.linked;
 
 import io.foreflow.hook.gate.Connection;
 import io.foreflow.hook.netty.linked.JdkSockets;
+import io.foreflow.hook.netty.linked.TrafficClass;
 import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Netty3Connection implements Connection {
     private final NioSocketChannel channel;
     private final ScheduledExecutorService timer;
+    private final TrafficClass option = new TrafficClass();
+    private final TrafficClass ipv4Option = new TrafficClass();
     private volatile @Nullable Object jdkSocket;
 
     Netty3Connection(Channel channel, ScheduledExecutorService timer) {
@@ -45,8 +48,9 @@ final class Netty3Connection implements Connection {
     @Override
     public void mark(int dscp) throws ReflectiveOperationException {
         if (channel.isOpen()) {
-            channel.getConfig().setTrafficClass(JdkSockets.trafficClass(dscp));
-            JdkSockets.markIpv4(jdkSocket(), dscp);
+            int ipv4Value = ipv4Option.valueFor(dscp, () -> JdkSockets.ipv4Tos(jdkSocket()));
+            channel.getConfig().setTrafficClass(option.valueFor(dscp, channel.getConfig()::getTrafficClass));
+            JdkSockets.setIpv4Tos(jdkSocket(), ipv4Value);
         }
     }
 

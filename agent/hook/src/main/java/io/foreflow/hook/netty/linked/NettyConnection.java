@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 /** A connection of any server that is built on Netty 4. */
 public final class NettyConnection implements Connection {
     private final Channel channel;
+    private final TrafficClass option = new TrafficClass();
+    private final TrafficClass ipv4Option = new TrafficClass();
 
     public NettyConnection(Channel channel) {
         this.channel = channel;
@@ -42,11 +44,20 @@ public final class NettyConnection implements Connection {
             return;
         }
         Unmarking.noteMark(channel, dscp);
-        if (!channel.config().setOption(ChannelOption.IP_TOS, JdkSockets.trafficClass(dscp))) {
-            throw new UnsupportedOperationException(channel.getClass().getName());
-        }
         if (channel instanceof AbstractNioChannel) {
-            JdkSockets.markIpv4(((AbstractNioChannel) channel).unsafe().ch(), dscp);
+            Object socket = ((AbstractNioChannel) channel).unsafe().ch();
+            int ipv4Value = ipv4Option.valueFor(dscp, () -> JdkSockets.ipv4Tos(socket));
+            setOption(dscp);
+            JdkSockets.setIpv4Tos(socket, ipv4Value);
+        } else {
+            setOption(dscp);
+        }
+    }
+
+    private void setOption(int dscp) throws ReflectiveOperationException {
+        int value = option.valueFor(dscp, () -> channel.config().getOption(ChannelOption.IP_TOS));
+        if (!channel.config().setOption(ChannelOption.IP_TOS, value)) {
+            throw new UnsupportedOperationException(channel.getClass().getName());
         }
     }
 }
