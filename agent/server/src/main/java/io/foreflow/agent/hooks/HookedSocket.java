@@ -45,7 +45,7 @@ final class HookedSocket implements SocketMarks.Socket {
     }
 
     void steer(Steering steering) {
-        mark = mark.or(() -> paths.marksTo(clientHost).map(marks -> marks.on(this)));
+        mark = mark.or(() -> paths.marksTo(clientHost).map(marks -> marks.on(this, paths.rackOf(clientHost))));
         mark.ifPresent(present -> present.steer(steering, clockNanos.getAsLong()));
     }
 

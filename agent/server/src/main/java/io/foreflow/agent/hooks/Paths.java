@@ -29,6 +29,7 @@ public final class Paths {
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
     private final Map<String, Integer> hostsByName = new HashMap<>();
     private final PodAddresses pods = new PodAddresses();
+    private int[] racks = {};
     private boolean isServing;
 
     /** The marks are empty until a topology has asked for them. The lease is the controller's. */
@@ -45,6 +46,7 @@ public final class Paths {
             hostsByAddress.put(topology.hosts().get(host).address(), host);
             hostsByName.put(topology.hosts().get(host).name(), host);
         });
+        racks = topology.hosts().stream().mapToInt(Topology.Host::rack).toArray();
         isServing = hostsByName.containsValue(ownHost);
     }
 
@@ -59,6 +61,11 @@ public final class Paths {
         return Optional.ofNullable(hostsByAddress.get(address.getHostAddress()))
                 .or(() -> pods.nodeOf(address).map(hostsByName::get))
                 .orElse(address.isLoopbackAddress() ? ownHost : Fetch.UNKNOWN_HOST);
+    }
+
+    /** Negative for a host that the topology has lost. */
+    int rackOf(int host) {
+        return host < racks.length ? racks[host] : -1;
     }
 
     boolean areMarked() {

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Keeps one connection from the marks under which it has stalled, for twice as long each time, until something gets through with
+ * Keeps connections from the marks under which they have stalled, for twice as long each time, until something gets through with
  * them. A path may be dead where no reporter sees it, and the controller then goes on choosing it.
  */
 final class MarkBackoff {
@@ -20,13 +20,17 @@ final class MarkBackoff {
 
     void stalled(int dscp, long nowNanos) {
         Stall last = byDscp.get(dscp);
+        if (!allows(dscp, nowNanos)) {
+            // Connections that stall together have made one try.
+            return;
+        }
         byDscp.put(
                 dscp,
                 new Stall(nowNanos, last == null ? FIRST_WAIT_NANOS : Math.min(WAIT_MAX_NANOS, 2 * last.waitNanos)));
     }
 
-    void delivered(int dscp) {
-        byDscp.remove(dscp);
+    void delivered(int dscp, long atNanos) {
+        byDscp.computeIfPresent(dscp, (same, last) -> atNanos - last.nanos > 0 ? null : last);
     }
 
     boolean allows(int dscp, long nowNanos) {

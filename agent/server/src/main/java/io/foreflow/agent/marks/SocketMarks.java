@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -68,6 +70,9 @@ public final class SocketMarks implements MeterBinder {
     /** Those that have a mark, or are waiting for one. A mark may leave while they are gone through. */
     private final Set<Mark> watched = ConcurrentHashMap.newKeySet();
 
+    /** By the far rack. Hadoop's connections are short, and each would otherwise have to find a dead path for itself. */
+    private final Map<Integer, MarkBackoff> rackBackoffs = new HashMap<>();
+
     private CodePoints codes;
     private boolean on = true;
     private long stalls;
@@ -121,14 +126,15 @@ public final class SocketMarks implements MeterBinder {
                 .register(registry);
     }
 
-    public Mark on(Socket socket) {
-        return new Mark(socket);
+    public Mark on(Socket socket, int farRack) {
+        return new Mark(socket, rackBackoffs.computeIfAbsent(farRack, rack -> new MarkBackoff()));
     }
 
     /** One connection's mark. */
     public final class Mark {
         private final Socket socket;
         private final MarkBackoff backoff = new MarkBackoff();
+        private final MarkBackoff rackBackoff;
         /** A class cannot be written without a spine, so a fetch that is left to hashing keeps the last. */
         private int spine = random.nextInt(codes.spines());
 
@@ -147,7 +153,8 @@ public final class SocketMarks implements MeterBinder {
         /** The last time that nothing was known to be in flight. */
         private long emptyNanos;
 
-        private Mark(Socket socket) {
+        private Mark(Socket socket, MarkBackoff rackBackoff) {
+            this.rackBackoff = rackBackoff;
             this.socket = socket;
         }
 
@@ -174,7 +181,9 @@ public final class SocketMarks implements MeterBinder {
         private void review(long nowNanos) {
             Flight flight = socket.flight();
             if (hasDeliveredSinceMove(flight, nowNanos)) {
-                backoff.delivered(present);
+                long deliveredNanos = nowNanos - flight.sinceAcknowledgedNanos;
+                backoff.delivered(present, deliveredNanos);
+                rackBackoff.delivered(present, deliveredNanos);
             }
             if (flight.packets == 0) {
                 emptyNanos = nowNanos;
@@ -188,6 +197,7 @@ public final class SocketMarks implements MeterBinder {
             int dscp = present;
             if (stalled && dscp != CodePoints.UNMARKED) {
                 backoff.stalled(dscp, nowNanos);
+                rackBackoff.stalled(dscp, nowNanos);
             }
             if (stalled || (present != CodePoints.UNMARKED && !flight.equals(Flight.CLOSED) && !socket.isMarked())) {
                 stalls += present == CodePoints.UNMARKED ? 0 : 1;
@@ -211,7 +221,9 @@ public final class SocketMarks implements MeterBinder {
         }
 
         private void moveIfDue(Flight flight, long nowNanos) {
-            int next = markable && backoff.allows(wanted, nowNanos) ? wanted : CodePoints.UNMARKED;
+            boolean trusted =
+                    backoff.allows(wanted, nowNanos) && (wanted == present || rackBackoff.allows(wanted, nowNanos));
+            int next = markable && trusted ? wanted : CodePoints.UNMARKED;
             boolean busy = flight.packets > 0;
             // Small fetches between large ones keep the mark, or each would cost the next large ones theirs.
             boolean kept = nowNanos - keptUntilNanos < 0

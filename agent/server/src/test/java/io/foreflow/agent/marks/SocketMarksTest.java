@@ -18,7 +18,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     private boolean leased = true;
     private final SocketMarks marks =
             new SocketMarks(new CodePoints(4, 4), nanos -> leased ? 100 * MILLI : 0, steered::add);
-    private final SocketMarks.Mark mark = marks.on(this);
+    private SocketMarks.Mark mark = marks.on(this, 1);
     private Flight flight = FLOWING;
     private int dscp;
     private boolean renewable = true;
@@ -72,6 +72,27 @@ class SocketMarksTest implements SocketMarks.Socket {
         renewable = false;
         pass(25);
         assertThat(dscp).isZero();
+    }
+
+    @Test
+    void shortConnectionsLearnOfADeadPathFromEachOther() {
+        int stalls = 0;
+        for (int connection = 0; connection < 100; connection++) {
+            connectTo(1);
+            stalls += dscp == 0 ? 0 : 1;
+            flight = dscp == 0 ? FLOWING : new Flight(10, 0, 200 * MILLI, 200 * MILLI, 210 * MILLI);
+            pass(150);
+        }
+        assertThat(stalls).isBetween(2, 7);
+
+        connectTo(2);
+        assertThat(dscp).isEqualTo(1);
+    }
+
+    private void connectTo(int rack) {
+        mark.forget();
+        mark = marks.on(this, rack);
+        steer(1, 0);
     }
 
     @Test
