@@ -36,6 +36,7 @@ const FIGURES = {
   emulation_valid: 'Busy links and disks kept to their modelled rate',
   emulation_delivered_share: 'Modelled rate that busy links and disks delivered',
   core_wait_share: 'Time that switches waited for a core',
+  server_wait_share: 'Time that a server’s thread waited for a core',
 };
 // They mean nothing once a job has failed.
 const TIMES = ['makespan_s', 'job_mean_s', 'job_p95_s'];

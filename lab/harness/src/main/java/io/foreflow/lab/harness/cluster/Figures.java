@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a cluster's switches, disks and agents measured during one run. */
 public record Figures(Policy policy, int scale, FabricReport fabric, SchedulerCounts agents) {
+    /** A server that is short of cores leaves links and disks with no backlog, so their own meters see nothing wrong. */
+    public static final String SERVER_WAIT = "server_wait_share";
+
     /** What the workload and the history add to a report. */
     public record Findings(@Nullable Double fallbackMaxMs, List<String> violations, Map<String, Number> counts) {
         public static final Findings NONE = new Findings(null, List.of(), Map.of());
@@ -51,7 +54,8 @@ public record Figures(Policy policy, int scale, FabricReport fabric, SchedulerCo
                         tally.ruleOverflows(),
                         agents.moves() + tally.flowMoves()),
                 findings.violations(),
-                fabric.emulationValid(),
+                fabric.emulationValid()
+                        && counts.getOrDefault(SERVER_WAIT, 0).doubleValue() <= RunReport.CORE_WAIT_NOTABLE,
                 counts,
                 fabric.loads());
     }

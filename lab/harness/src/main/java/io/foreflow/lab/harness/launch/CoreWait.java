@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
@@ -14,29 +14,39 @@ import java.util.stream.Stream;
  * back before any link or disk has a backlog, so the emulation's own meters see nothing wrong.
  */
 public final class CoreWait {
-    private final Map<Process, Long> nanosAtStart;
+    private final Map<Process, Map<Path, Long>> nanosAtStart;
     private final long startedNanos = System.nanoTime();
 
-    public CoreWait(List<Child> children) {
-        nanosAtStart = children.stream().map(Child::process).collect(Collectors.toMap(each -> each, CoreWait::nanos));
+    public CoreWait(Stream<Process> processes) {
+        nanosAtStart = processes.collect(Collectors.toMap(each -> each, CoreWait::nanosByThread));
     }
 
-    /** The share of the time since the start, averaged over the processes that have lived throughout; 0 if none has. */
+    /** The share of the time since the start, summed over threads, and averaged over the processes that have lived throughout; 0 if none has. */
     public double share() {
+        return sharesByThread().mapToDouble(DoubleStream::sum).average().orElse(0);
+    }
+
+    /** The share of the one thread that has waited most, which does not grow with the number of threads. */
+    public double worstShare() {
+        return sharesByThread().flatMapToDouble(shares -> shares).max().orElse(0);
+    }
+
+    private Stream<DoubleStream> sharesByThread() {
         double elapsedNanos = (double) (System.nanoTime() - startedNanos);
         return nanosAtStart.entrySet().stream()
-                .filter(entry -> entry.getKey().isAlive())
-                .mapToDouble(entry -> (double) Math.max(0, nanos(entry.getKey()) - entry.getValue()) / elapsedNanos)
-                .average()
-                .orElse(0);
+                .filter(process -> process.getKey().isAlive())
+                .map(process -> nanosByThread(process.getKey()).entrySet().stream()
+                        .mapToLong(
+                                thread -> thread.getValue() - process.getValue().getOrDefault(thread.getKey(), 0L))
+                        .mapToDouble(nanos -> (double) Math.max(0, nanos) / elapsedNanos));
     }
 
-    /** Summed over its threads. Zero where the kernel does not count it. */
-    private static long nanos(Process process) {
+    /** Zero where the kernel does not count it. */
+    private static Map<Path, Long> nanosByThread(Process process) {
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
-            return threads.mapToLong(CoreWait::nanos).sum();
+            return threads.distinct().collect(Collectors.toMap(thread -> thread, CoreWait::nanos));
         } catch (IOException | UncheckedIOException gone) {
-            return 0;
+            return Map.of();
         }
     }
 

@@ -47,7 +47,8 @@ public final class Trial implements AutoCloseable {
     private final LabCluster cluster;
     private final History history;
     private @Nullable Events events;
-    private CoreWait switchesWait = new CoreWait(List.of());
+    private CoreWait switchesWait = new CoreWait(Stream.of());
+    private CoreWait serversWait = new CoreWait(Stream.of());
 
     /** Starts the nodes and returns at once. Their history and logs end up in {@code out/POLICY}. */
     public Trial(Sandbox sandbox, HostLayout layout, Policy policy, Optional<Path> out, Progress progress)
@@ -90,8 +91,8 @@ public final class Trial implements AutoCloseable {
     Instant begin(List<Child> hosts, int drawnFaults) {
         switchesWait = new CoreWait(cluster.nodes().stream()
                 .filter(node -> node.kind() == Node.Kind.SWITCH)
-                .map(node -> cluster.child(node.name()))
-                .toList());
+                .map(node -> cluster.child(node.name()).process()));
+        serversWait = new CoreWait(hosts.stream().map(Child::process));
         cluster.livePage().ifPresent(progress::say);
         history.record("night_began", "policy", policy.toString());
         events = new Events(layout.scenario(), drawnFaults, cluster, hosts, relays, history, progress::say);
@@ -125,13 +126,18 @@ public final class Trial implements AutoCloseable {
             progress.say("the switches waited for a core " + Math.round(100 * coreWait)
                     + "% of the time, so this machine slowed the run; free some cores, or use fewer hosts");
         }
+        double serverWait = serversWait.worstShare();
         Figures figures = cluster.figures();
         if (keptIn.isPresent()) {
             cluster.saveStatuses(sandbox.logs());
         }
         cluster.close();
         Figures.Findings findings = Audit.of(cluster.files().history(), Duration.ZERO, workload);
-        return figures.report(jobs, delivery, boundS, findings.with("core_wait_share", coreWait));
+        return figures.report(
+                jobs,
+                delivery,
+                boundS,
+                findings.with("core_wait_share", coreWait).with(Figures.SERVER_WAIT, serverWait));
     }
 
     @Override
