@@ -19,8 +19,8 @@ Only the last was built.
 
 Every lease then ends 190 ms after the planner's work was due, whenever its nonce was sent. Work that is done before then costs nothing.
 
-**When a plan is due.** Rounds begin an interval apart, so a plan that takes as long as the last comes an interval after it, and nobody has waited. Lateness counts from there.
-The count of hosts plays no part. A round gets at most half of its interval, or a planner that grew slower by degrees would never be late.
+**When a plan is due.** At first a round could take as long as the one before it, up to half of its interval. Reports that came meanwhile then waited up to a second under a valid lease, which weakened the promise.
+[That allowance is gone](promises-of-fallback.md), and a plan is due when its round begins.
 
 ## What went wrong on the way
 

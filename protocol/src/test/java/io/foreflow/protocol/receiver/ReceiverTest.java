@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plays the controllers by hand, against a leaf that holds rules from the leader of term 5. */
 class ReceiverTest implements ControllerLinks {
@@ -89,6 +90,18 @@ class ReceiverTest implements ControllerLinks {
         pass(20);
         leaf.received(0, frame(13, 1), nowNanos);
         assertThat(decidedNanos).last().isEqualTo(nowNanos);
+    }
+
+    /** Its machine was suspended while term 6 began, so its own clock has moved by only 20 ms. */
+    @Test
+    @ExpectedToFail(value = "nothing on the machine shows that time has passed", withExceptions = AssertionError.class)
+    void aReceiverWhoseClockStoodStillFollowsNoDeposedLeader() {
+        pass(20);
+        leaf.received(0, frame(13, 1), nowNanos);
+        boolean followedOnWaking = leaf.isLeased(nowNanos);
+        claim(1, 6);
+
+        assertThat(List.of(followedOnWaking, leaf.isLeased(nowNanos))).containsOnly(false);
     }
 
     @Test

@@ -95,7 +95,6 @@ final class Planning implements Planner.Output {
             }
             term.punctuality.doneUntil(nowNanos);
             term.planner.advance(nowNanos, this);
-            term.punctuality.endRound(clockNanos.getAsLong());
             if (!earlier.isEmpty()) {
                 pulse();
                 earlier.tellPiece(term.planner, nowNanos);
@@ -112,11 +111,6 @@ final class Planning implements Planner.Output {
         term.inheritance.logIfDue(clockNanos.getAsLong());
         meters.planning.record(clockNanos.getAsLong() - nowNanos, TimeUnit.NANOSECONDS);
         return !earlier.isEmpty();
-    }
-
-    @Override
-    public void roundBegins(long intervalNanos) {
-        term.punctuality.beginRound(intervalNanos, clockNanos.getAsLong());
     }
 
     @Override

@@ -18,10 +18,6 @@ final class Punctuality {
     /** It has done all that was due before this. */
     private volatile long doneUntilNanos;
 
-    private long lastRoundNanos = Long.MAX_VALUE;
-    private long roundBeganNanos;
-    private boolean inRound;
-
     Punctuality(long nowNanos) {
         aliveNanos = nowNanos;
         doneUntilNanos = nowNanos;
@@ -44,25 +40,6 @@ final class Punctuality {
     void doneUntil(long nanos) {
         if (nanos - doneUntilNanos > 0) {
             doneUntilNanos = nanos;
-        }
-    }
-
-    /**
-     * Rounds begin an interval apart, so this one's plan is due when it has taken as long as the last did. A planner that
-     * needs over half of the interval is late every time. The first round has that half.
-     */
-    void beginRound(long intervalNanos, long nowNanos) {
-        inRound = true;
-        roundBeganNanos = nowNanos;
-        doneUntil(doneUntilNanos + Math.min(lastRoundNanos, intervalNanos / 2));
-    }
-
-    /** Does nothing unless one has begun. Time that the round has not used is not kept for other work. */
-    void endRound(long nowNanos) {
-        if (inRound) {
-            inRound = false;
-            lastRoundNanos = nowNanos - roundBeganNanos;
-            doneUntilNanos = nowNanos - Math.max(0, nowNanos - doneUntilNanos);
         }
     }
 }
