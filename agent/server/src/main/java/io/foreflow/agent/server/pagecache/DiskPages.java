@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves one disk's files into and out of the page cache. It has threads of its own, so a disk that hangs delays no
- * other: one starts reads in the order in which they were asked for, one waits for them, one reads indexes, one refreshes and one drops. A file is open
- * only while one of them works on it, so a deleted file's space is freed at once.
+ * other: one starts reads in the order in which they were asked for, one waits for them, one ends those that were cached,
+ * one reads indexes, one refreshes and one drops. A file is open only while one of them works on it, so a deleted file's space is freed at once.
  */
 final class DiskPages {
     /** A round opens each file that it drops from. A disk reads only a few MB in this time, so little lingers. */
@@ -40,11 +40,14 @@ final class DiskPages {
     /** Later than this, what was to be kept may have been evicted or served. */
     private static final long KEEP_LIFE_NANOS = 500_000_000;
 
+    private static final long KEEP_PIECE_BYTES = 1 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskPages.class);
 
     private final ExecutorService starter;
     private final ExecutorService indexer;
     private final ExecutorService waiter;
+    private final ExecutorService activator;
     private final ExecutorService refresher;
     private final ScheduledExecutorService dropper;
     private final Holes holes = new Holes();
@@ -65,6 +68,7 @@ final class DiskPages {
         starter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("load-" + disk, true));
         indexer = Drive.threads("index-" + disk, 1, Integer.MAX_VALUE);
         waiter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("await-" + disk, true));
+        activator = Drive.threads("activate-" + disk, 1, Integer.MAX_VALUE);
         refresher = Executors.newSingleThreadExecutor(new DefaultThreadFactory("refresh-" + disk, true));
         dropper = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("drop-" + disk, true));
     }
@@ -75,7 +79,7 @@ final class DiskPages {
                 .thenCompose(deviceBytes -> deviceBytes < 0
                         ? CompletableFuture.completedFuture(deviceBytes)
                         : CompletableFuture.supplyAsync(
-                                () -> awaitPages(path, start, end, deviceBytes), deviceBytes > 0 ? waiter : refresher));
+                                () -> awaitPages(path, start, end, deviceBytes), deviceBytes > 0 ? waiter : activator));
     }
 
     /** Completes with what {@link #startReading} returns. */
@@ -108,13 +112,15 @@ final class DiskPages {
                 refresher);
     }
 
-    void keep(Path path, long start, long end) {
+    CompletableFuture<Void> keep(Path path, long start, long end) {
         long askedNanos = System.nanoTime();
-        refresher.execute(() -> {
-            if (System.nanoTime() - askedNanos < KEEP_LIFE_NANOS) {
-                var unused = awaitPages(path, start, end, 0);
-            }
-        });
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (System.nanoTime() - askedNanos < KEEP_LIFE_NANOS) {
+                        var unused = with(path, file -> activateCached(file, start, end));
+                    }
+                },
+                refresher);
     }
 
     /** A drop would write only its own stretch, so those of the file wait. */
@@ -149,6 +155,20 @@ final class DiskPages {
                     ? holes.startReading(file, start, end, pieceBytes)
                     : Kernel.startReading(file, start, end, pieceBytes);
         });
+    }
+
+    /** Linux tells of others' files only by reading what is missing, so this gives up once it has met a piece's worth. */
+    private long activateCached(RegularFile file, long start, long end) {
+        long begunNanos = System.nanoTime();
+        long missingBytes = 0;
+        for (long from = start;
+                from < end && missingBytes < KEEP_PIECE_BYTES && System.nanoTime() - begunNanos < KEEP_LIFE_NANOS;
+                from += KEEP_PIECE_BYTES) {
+            long to = Math.min(end, from + KEEP_PIECE_BYTES);
+            missingBytes += Kernel.startReading(file, from, to, device().pieceBytes());
+            Kernel.activate(file, from, to);
+        }
+        return missingBytes;
     }
 
     private long awaitPages(Path path, long start, long end, long deviceBytes) {

@@ -132,7 +132,7 @@ public final class PageCache implements Cache {
 
     @Override
     public void keep(Range range) {
-        diskOf(range).keep(range.file(), range.offset(), range.end());
+        var unused = diskOf(range).keep(range.file(), range.offset(), range.end());
     }
 
     @Override

@@ -8,20 +8,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskPagesTest {
-    @Test
-    void aLoadDoesNotWaitBehindIndexes(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLoadDoesNotWaitBehindIndexesOrHeads(boolean isIndex, @TempDir Path directory) throws IOException {
         Path file = Files.write(directory.resolve("data"), new byte[100]);
         DiskPages pages = new DiskPages(0, new AtomicLong());
         Thread test = Thread.currentThread();
         CompletableFuture<Boolean> end = new CompletableFuture<>();
-        // What follows an index runs on its thread, unless that has finished already.
+        // What follows either runs on its thread, unless that has finished already.
         for (boolean isStopped = false; !isStopped; ) {
             CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-            var unused = pages.startIndex(file, 0, 100).thenRun(() -> {
+            CompletableFuture<?> other = isIndex ? pages.startIndex(file, 0, 100) : pages.keep(file, 0, 100);
+            var unused = other.thenRun(() -> {
                 stopped.complete(!Thread.currentThread().equals(test));
                 if (stopped.join()) {
                     end.join();

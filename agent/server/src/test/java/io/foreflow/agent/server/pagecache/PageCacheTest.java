@@ -127,6 +127,15 @@ class PageCacheTest {
     }
 
     @Test
+    void aHeadThatIsNoLongerCachedIsNotReadBack() throws IOException {
+        DiskFiles.evict(file);
+
+        new DiskPages(0, new AtomicLong()).keep(file, 0, 24 * MIB).join();
+
+        assertThat(DiskFiles.loadedBytes(file, 0, 24 * MIB)).isLessThanOrEqualTo(2 * MIB);
+    }
+
+    @Test
     void aFileThatIsFullOfHolesIsSoonReadWhole() throws IOException {
         DiskFiles.evict(file);
         load(0, 24 * MIB);
