@@ -104,6 +104,7 @@ public final class Fetches {
     public void started(Read read, long nowNanos) {
         if (read.isHeld()) {
             read.reachedLastLimit = read.isOlderThanOverdue(nowNanos);
+            gates.touch(read.output.disk).bypassedBy(read, nowNanos);
             letGo(read, nowNanos);
         }
     }

@@ -52,6 +52,8 @@ public final class DiskGate {
     /** A read is short beside a stream that has this many times as much left. */
     private static final int SHORT_DIVISOR = 64;
 
+    private static final int OVERTAKEN_TICKS = 3;
+
     /** Before even those that are overdue. */
     private static final long KEEP_ALIVE_RANK = -2;
 
@@ -97,6 +99,9 @@ public final class DiskGate {
 
     private int overdueTicks;
 
+    /** For how much longer streams that had no turn take no place. */
+    private int overtakenTicks;
+
     /** As of the last tick. */
     private boolean isCrowded;
 
@@ -140,6 +145,17 @@ public final class DiskGate {
             loads++;
             loadingBytes += stream.sizeBytes;
             kernel.begun(nowNanos);
+        }
+    }
+
+    /**
+     * The server is beginning a fetch that was not released. A crowd of those keeps later fetches out until it has ended. But some
+     * clients are never held, and those that keep overtaking the waiters would have the places for good.
+     */
+    public void bypassedBy(Read read, long nowNanos) {
+        read.turn.hadNoTurn = true;
+        if (!read.isOlderThanOverdue(nowNanos) && queue.reads.lower(read) != null) {
+            overtakenTicks = OVERTAKEN_TICKS;
         }
     }
 
@@ -200,6 +216,7 @@ public final class DiskGate {
         loadExpired = false;
         firstTier.age();
         overdueTicks = Math.max(0, overdueTicks - 1);
+        overtakenTicks = Math.max(0, overtakenTicks - 1);
         int slow = Stalls.heldBackBelow(Idleness.COLLAPSED_SHARE * profile.bytesPerSecond(), running, nowNanos);
         placesPastSlowReaders = mayOverfill ? Math.min(slow + 1, DiskProfile.FIRST_LIMIT) : 0;
         stalls.takeFrom(running, queue, profile.limit(), nowNanos);
@@ -382,7 +399,10 @@ public final class DiskGate {
     }
 
     private boolean takesPlace(DiskStream stream) {
-        return !standsStill(stream) && !(stream.heldBack && stream instanceof Read read && read.turn.leavesDiskIdle);
+        return !standsStill(stream)
+                && !(stream instanceof Read read
+                        && ((read.heldBack && read.turn.leavesDiskIdle)
+                                || (overtakenTicks > 0 && read.turn.hadNoTurn)));
     }
 
     /** A fetch that stands still while the disk serves others waits for something else: its reader, or a hung disk. */

@@ -15,6 +15,9 @@ public final class Turn {
     /** Its disk has stood idle beside it, so it takes a place only while it waits for the disk. */
     boolean leavesDiskIdle;
 
+    /** The server began it without the gate's word. */
+    boolean hadNoTurn;
+
     // Pacing's.
     int liftedPriority = Pacing.NOT_LIFTED;
 

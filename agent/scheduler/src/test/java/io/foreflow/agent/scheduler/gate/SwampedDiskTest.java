@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk is asked for a minute's work or more at once. */
@@ -89,6 +91,32 @@ class SwampedDiskTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 25000, 200000", "0, 8000000, 30000000", "2, 25000, 200000"})
+    void fetchesThatAreNeverHeldLeaveTurnsToThoseThatAre(int setLimit, long unheldBytes, long heldBytes) {
+        host = setLimit == 0 ? host : new RunningHost(TestHost.local(setLimit));
+        MapOutput flood = host.writeForOwnHost(0, 0, 30_000, at -> unheldBytes);
+        MapOutput output = host.writeForOwnHost(1, 0, 4, at -> heldBytes);
+        List<Reader> unheld =
+                IntStream.range(0, 24).mapToObj(at -> host.new Reader(FAST)).toList();
+        for (int partition = 0; host.nowNanos < 10 * RunningHost.SECOND; host.step()) {
+            for (Reader reader :
+                    unheld.stream().filter(one -> one.openFetches() < 2).toList()) {
+                letGo(reader.ask(flood, partition++));
+            }
+            if (host.nowNanos == 2 * RunningHost.SECOND) {
+                pulls.add(host.new Reader(FAST).ask(output, 0));
+            }
+        }
+
+        assertThat(pulls).singleElement().matches(Pull::isReleased);
+    }
+
+    private void letGo(Pull pull) {
+        host.release(pull);
+        host.scheduler.started(pull, host.nowNanos);
+    }
+
     private void ask(int connections, int blocksEach, long blockBytes) {
         MapOutput output = host.write(0, 0, connections * blocksEach, at -> blockBytes);
         List<Reader> readers = IntStream.range(0, connections)
@@ -104,8 +132,7 @@ class SwampedDiskTest {
             host.run(1);
             for (Pull pull : pulls) {
                 if (!pull.isReleased() && 1e9 * pull.heldSeconds() >= HoldLimit.nanosFor(pull)) {
-                    host.release(pull);
-                    host.scheduler.started(pull, host.nowNanos);
+                    letGo(pull);
                 }
             }
         }
