@@ -62,7 +62,7 @@ public record AcceptedTopology(Optional<Path> directory) {
         }
         Path file = copy().get();
         try {
-            String text = DiskAccess.within(1, () -> Files.exists(file) ? Files.readString(file) : heading);
+            String text = DiskAccess.within(1, () -> Files.notExists(file) ? heading : Files.readString(file));
             return text.startsWith(heading)
                     ? Optional.empty()
                     : Optional.of(SettingsFile.read(file, text, Topology.class).value());

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class OperatorMode {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorMode.class);
     private static final long SAVE_MILLIS = 1500;
+    private static final long LOOK_SECONDS = 2;
 
     private final Optional<StateDirectory> state;
     private final Executor loop;
@@ -43,7 +44,23 @@ final class OperatorMode {
                 choose(mode, trial);
             }
         }));
+        if (saved.isEmpty()) {
+            state.ifPresent(this::lookAgain);
+        }
         return saved;
+    }
+
+    /** The directory's disk may be mounted only after the agent has started. */
+    private void lookAgain(StateDirectory directory) {
+        Executor later = CompletableFuture.delayedExecutor(LOOK_SECONDS, TimeUnit.SECONDS, stateDisk);
+        CompletableFuture.supplyAsync(() -> directory.hasMode() && restore().isPresent(), later)
+                .whenCompleteAsync(
+                        (found, failure) -> {
+                            if (!chosen) {
+                                lookAgain(directory);
+                            }
+                        },
+                        loop);
     }
 
     /** On the loop. */

@@ -47,6 +47,10 @@ public record StateDirectory(Path directory) {
         return load("mode", text -> (Mode) Scalars.parse(Mode.class, text));
     }
 
+    boolean hasMode() {
+        return Files.exists(directory.resolve("mode"));
+    }
+
     Trial loadTrial() {
         return load("trial", Trial::parse).orElse(Trial.ALL);
     }
@@ -56,7 +60,8 @@ public record StateDirectory(Path directory) {
         Path file = directory.resolve(name);
         try {
             return DiskAccess.within(
-                    1, () -> Files.exists(file) ? Optional.of(parser.apply(Files.readString(file))) : Optional.empty());
+                    1,
+                    () -> Files.notExists(file) ? Optional.empty() : Optional.of(parser.apply(Files.readString(file))));
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot read " + file, e);
         } catch (IllegalArgumentException e) {
