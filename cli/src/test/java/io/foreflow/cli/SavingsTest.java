@@ -173,6 +173,25 @@ class SavingsTest {
         assertThat(night()).containsPattern("0:00:50 +new +0:00:07");
     }
 
+    @Test
+    void aReportThatComesAfterTheJobsEndStillCountsAndOnlyOnceThoughTheClockIsSet() {
+        JobRun job = start("a");
+        work(50, 0);
+        AgentReport.Builder report = AgentReport.newBuilder();
+        var shuffle = report.addShufflesBuilder().setName(job.getId() + "/0");
+        shuffle.addAllFetchingAgeMillis(List.of(9000L, 8000L));
+        leader.reported(0, report.build(), 0);
+        end(job);
+
+        nowMillis += 3_600_000;
+        shuffle.setFetchingAgeMillis(1, 2000L);
+        leader.reported(0, report.build(), 0);
+        leader.newsIn(List.of()).ifPresent(log::apply);
+
+        assertThat(night()).containsPattern("0:00:50 +new +0:00:07");
+        assertThat(leader.newsIn(List.of())).isEmpty();
+    }
+
     private void run(String name, int seconds, double savedEachSecond) {
         JobRun job = start(name);
         work(seconds, savedEachSecond);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +79,13 @@ public final class AccountArchive {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos - knownSinceNanos);
     }
 
+    /** See {@code AgentReport.forgotten_age_millis}. */
+    public OptionalLong forgottenAgeMillis(long nowNanos) {
+        return meter.forgottenNanos.stream()
+                .map(nanos -> TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos))
+                .findAny();
+    }
+
     /** When the host served with no agent to see it, within the time that its accounts reach. See {@link Spells#ages}. */
     public List<Long> restartAgesMillis(long nowNanos) {
         return restarts.ages(TimeUnit.NANOSECONDS.toMillis(nowNanos));
@@ -118,22 +126,28 @@ public final class AccountArchive {
                 .clearReading()
                 .clearSending()
                 .build());
-        SavedAccounts accounts = SavedAccounts.newBuilder()
+        List<ShuffleReport> all = Stream.concat(own, aged(inherited, nowNanos)).toList();
+        all.stream()
+                .skip(FetchMeter.SHUFFLES_MAX)
+                .forEach(dropped ->
+                        meter.forgot(nowNanos - TimeUnit.MILLISECONDS.toNanos(dropped.getFirstSeenAgeMillis())));
+        SavedAccounts.Builder accounts = SavedAccounts.newBuilder()
                 .setSavedMillis(System.currentTimeMillis())
                 .setKnownAgeMillis(knownAgeMillis(nowNanos))
                 .setComplete(complete)
                 .addAllRestartAgeMillis(restartAgesMillis(nowNanos))
-                .addAllShuffles(Stream.concat(own, aged(inherited, nowNanos))
-                        .limit(FetchMeter.SHUFFLES_MAX)
-                        .toList())
-                .build();
-        return CompletableFuture.runAsync(() -> write(file.orElseThrow(), accounts), disk);
+                .addAllShuffles(all.stream().limit(FetchMeter.SHUFFLES_MAX).toList());
+        forgottenAgeMillis(nowNanos).ifPresent(accounts::setForgottenAgeMillis);
+        return CompletableFuture.runAsync(() -> write(file.orElseThrow(), accounts.build()), disk);
     }
 
     private void inherit(SavedAccounts saved, long thenNanos, long thenMillis) {
         inherited = saved.getShufflesList();
         long pauseMillis = Math.max(0, thenMillis - saved.getSavedMillis());
         inheritedNanos = thenNanos - TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+        if (saved.hasForgottenAgeMillis()) {
+            meter.forgot(inheritedNanos - TimeUnit.MILLISECONDS.toNanos(saved.getForgottenAgeMillis()));
+        }
         if (saved.getComplete() && pauseMillis <= RESTART_MAX_MILLIS) {
             knownSinceNanos = inheritedNanos - TimeUnit.MILLISECONDS.toNanos(saved.getKnownAgeMillis());
             long stoppedMillis = TimeUnit.NANOSECONDS.toMillis(inheritedNanos);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -46,6 +47,8 @@ public final class FetchMeter implements Observer {
     private final Predicate<String> passesThrough;
     private final RecentLongest longestHold;
     private boolean changed = true;
+    /** When the latest of the shuffles whose accounts were dropped was first seen. */
+    OptionalLong forgottenNanos = OptionalLong.empty();
 
     /** {@code passesThrough} says by its name whether the agent leaves a shuffle alone now. */
     public FetchMeter(Predicate<String> passesThrough, long nowNanos) {
@@ -96,7 +99,8 @@ public final class FetchMeter implements Observer {
         renewIfOver(output.shuffle().name(), nowNanos);
         ShuffleAccount account = watched(output.shuffle(), nowNanos);
         account.outputs++;
-        account.writtenBytes += output.offsetOf(output.partitions());
+        account.heldBytes += output.offsetOf(output.partitions());
+        account.writtenBytes = Math.max(account.writtenBytes, account.heldBytes);
     }
 
     @Override
@@ -104,6 +108,7 @@ public final class FetchMeter implements Observer {
         ShuffleAccount account = accounts.get(output.shuffle().name());
         if (account != null && account.outputs > 0) {
             account.outputs--;
+            account.heldBytes -= output.offsetOf(output.partitions());
             account.lastRemovalNanos = nowNanos;
             noteChange(account);
         }
@@ -172,6 +177,10 @@ public final class FetchMeter implements Observer {
         waiting.forEach(connection -> connection.sample(nowNanos));
     }
 
+    void forgot(long firstSeenNanos) {
+        forgottenNanos = OptionalLong.of(Math.max(firstSeenNanos, forgottenNanos.orElse(firstSeenNanos)));
+    }
+
     /** Whether any account has changed since this was last asked. */
     boolean takeChanged() {
         boolean was = changed;
@@ -220,7 +229,7 @@ public final class FetchMeter implements Observer {
     private void open(ShuffleAccount account) {
         accounts.putAndMoveToFirst(account.name, account);
         if (accounts.size() > SHUFFLES_MAX) {
-            accounts.removeLast();
+            forgot(accounts.removeLast().firstSeenNanos);
         }
     }
 

@@ -19,7 +19,10 @@ final class ShuffleAccount {
     /** The totals as {@link Observation} last saw them. */
     Usage.Fetches observed = Usage.Fetches.NONE;
 
+    /** The most that it has held, so that an output which is found or written again counts once. */
     long writtenBytes;
+
+    long heldBytes;
     long loadedBytes;
     int outputs;
     long lastRemovalNanos;
@@ -29,7 +32,7 @@ final class ShuffleAccount {
 
     private final Int2LongOpenHashMap waitNanosByDisk = new Int2LongOpenHashMap(2);
     private final Spells fetching = new Spells(SPELLS_MAX);
-    private final long firstSeenNanos;
+    final long firstSeenNanos;
     private int reducersStarted;
     private long firstReducerNanos;
     private boolean fetched;

@@ -77,6 +77,7 @@ final class LeaderReports {
         List<ShuffleReport> inherited = archive.takeUnreported(SHUFFLES_MAX * periodSeconds, nowNanos);
         if (!report.equals(told) || !shuffles.isEmpty() || !inherited.isEmpty()) {
             told = report;
+            archive.forgottenAgeMillis(nowNanos).ifPresent(builder::setForgottenAgeMillis);
             reports.observed(Observation.newBuilder()
                     .setReport(builder.addAllShuffles(shuffles)
                             .addAllInherited(inherited)

@@ -57,6 +57,25 @@ class AccountArchiveTest {
                 .hasSize(1);
     }
 
+    @Test
+    void saysHowFarBackAccountsWereDroppedAndSoDoesTheNextAgent() {
+        FetchMeter meter = new FetchMeter(shuffle -> false, 0);
+        AccountArchive first = start(1, meter);
+        for (int shuffle = 0; shuffle < FetchMeter.SHUFFLES_MAX; shuffle++) {
+            meter.account("app/" + shuffle, shuffle * S);
+        }
+        assertThat(first.forgottenAgeMillis(5000 * S)).isEmpty();
+
+        meter.account("other/0", 5000 * S);
+        first.save(5000 * S).join();
+
+        assertThat(first.forgottenAgeMillis(5000 * S)).hasValue(5_000_000);
+        assertThat(start(2, new FetchMeter(shuffle -> false, 0))
+                        .forgottenAgeMillis(0)
+                        .orElseThrow())
+                .isBetween(5_000_000L, 5_060_000L);
+    }
+
     /** An agent that saves no accounts may have served meanwhile, and leaves no trace. */
     @Test
     void accountsFromBeforeALongPauseAreToldButNotClaimedToBeComplete() throws IOException {

@@ -11,6 +11,20 @@ import org.junit.jupiter.api.Test;
 /** With {@code spark.master.useAppNameAsAppId.enabled}, all runs of a job have one id. */
 class ReusedIdTest {
     @Test
+    void anOutputThatIsFoundAgainAfterItsDisksOutageIsNoNewRunAndCountsOnce() {
+        FetchMeter meter = new FetchMeter(shuffle -> false, 0);
+        var away = new ListedOutput(Shuffle.of("etl", 0), 0, 0, 1, partition -> 200);
+        meter.outputWritten(away, 0);
+        meter.outputWritten(new ListedOutput(Shuffle.of("etl", 0), 1, 1, 1, partition -> 40), 0);
+        meter.outputRemoved(away, 1);
+        meter.outputWritten(away, DAYS.toNanos(1));
+
+        assertThat(meter.takeUnreported(10, DAYS.toNanos(1)))
+                .extracting(ShuffleReport::getWrittenBytes)
+                .containsExactly(240L);
+    }
+
+    @Test
     void theNextDaysShuffleHasItsOwnFigures() {
         FetchMeter meter = new FetchMeter(shuffle -> false, 0);
         var first = new ListedOutput(Shuffle.of("etl", 0), 0, 0, 1, partition -> 200);

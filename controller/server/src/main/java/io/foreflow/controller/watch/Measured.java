@@ -6,6 +6,7 @@ import io.foreflow.common.status.Waits;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 
 /**
  * One shuffle's measurements, added up over its hosts. Times are milliseconds since 1970, by the leader's clock.
@@ -68,6 +69,29 @@ public record Measured(
                 .sorted(Comparator.comparingLong(Measured::firstFetchMillis))
                 .forEach(shuffle -> all.addAll(shuffle.fetchingMillis));
         return all.seconds();
+    }
+
+    /** By a clock that is so far ahead. */
+    Measured shifted(long aheadMillis) {
+        LongUnaryOperator shift = millis -> millis == 0 ? 0 : millis + aheadMillis;
+        return new Measured(
+                writtenBytes,
+                outputs,
+                reducersStarted,
+                passedThrough,
+                traffic,
+                readAheadBytes,
+                loadedBytes,
+                waits,
+                shift.applyAsLong(firstSeenMillis),
+                shift.applyAsLong(firstReducerMillis),
+                shift.applyAsLong(firstFetchMillis),
+                shift.applyAsLong(lastFetchMillis),
+                fetchingMillis.stream().map(shift::applyAsLong).toList(),
+                slowestDisks,
+                slowestSenders,
+                slowestReceivers,
+                open);
     }
 
     long activeMillis() {

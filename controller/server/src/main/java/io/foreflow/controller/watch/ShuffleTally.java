@@ -183,6 +183,10 @@ final class ShuffleTally {
         return part == null ? 0 : part.traffic.totalBytes();
     }
 
+    boolean hasPartOn(int host) {
+        return parts.containsKey(host);
+    }
+
     boolean involves(IntPredicate hosts) {
         return parts.keySet().intStream().anyMatch(hosts);
     }

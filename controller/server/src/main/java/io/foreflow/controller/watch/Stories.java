@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -88,6 +89,11 @@ final class Stories {
     /** By host, how far back its reports reach. */
     private final Map<Integer, Long> knownSinceMillis = new HashMap<>();
 
+    /** By host, the first sight of the latest shuffle whose account it has dropped. */
+    private final Map<Integer, Long> forgottenMillis = new HashMap<>();
+    /** By host, when this replica learnt that it had been retired. */
+    private final Map<Integer, Long> retiredMillis = new HashMap<>();
+
     private final Map<Integer, Accounts> latestAccounts = new HashMap<>();
 
     /** By host, when its agent was first missed, unless one has reported since. */
@@ -102,23 +108,48 @@ final class Stories {
     /** By application. What began before then was an earlier run's, and only the latest is told of. */
     private final ToLongFunction<String> reusedMillis;
 
+    /** Those times and a story's are times of day, which are so far ahead of the {@link SteadyClock} that all others are by. */
+    private final LongSupplier aheadMillis;
+
     private final LinkFaults links;
     private Map<String, Planned> planned = Map.of();
 
-    Stories(Topology topology, UnaryOperator<String> names, ToLongFunction<String> reusedMillis, LinkFaults links) {
+    Stories(
+            Topology topology,
+            UnaryOperator<String> names,
+            ToLongFunction<String> reusedMillis,
+            LongSupplier aheadMillis,
+            LinkFaults links) {
+        this.aheadMillis = aheadMillis;
         this.reusedMillis = reusedMillis;
         this.topology = topology;
         this.names = names;
         this.links = links;
     }
 
-    void follow(Topology next) {
+    void follow(Topology next, long nowMillis) {
         topology = next;
+        for (int host = 0; host < next.hosts().size(); host++) {
+            if (next.hosts().get(host).retired()) {
+                retiredMillis.putIfAbsent(host, nowMillis);
+            } else {
+                retiredMillis.remove(host);
+            }
+        }
+    }
+
+    /** If this replica has led before, it has not heard what other leaders were told since. */
+    void beginTerm() {
+        heardSinceMillis = Long.MAX_VALUE;
+        knownSinceMillis.clear();
     }
 
     void take(int host, AgentReport report, long nowMillis) {
         long knownAgeMillis = report.getKnownAgeMillis();
         knownSinceMillis.merge(host, nowMillis - knownAgeMillis, Math::min);
+        if (report.hasForgottenAgeMillis()) {
+            forgottenMillis.put(host, nowMillis - report.getForgottenAgeMillis());
+        }
         noteAccounts(host, report, nowMillis);
         noteUnreadable(host, report.getFilesUnreadable(), nowMillis);
         heardSinceMillis = Math.min(heardSinceMillis, nowMillis);
@@ -272,7 +303,7 @@ final class Stories {
     }
 
     private boolean isEarlierRuns(String name, long millis) {
-        return millis < reusedMillis.applyAsLong(Shuffle.applicationOf(name));
+        return millis + aheadMillis.getAsLong() < reusedMillis.applyAsLong(Shuffle.applicationOf(name));
     }
 
     /**
@@ -291,6 +322,11 @@ final class Stories {
                     .filter(host ->
                             knownSinceMillis.getOrDefault(host, Long.MAX_VALUE) > beganMillis - FIRST_SCAN_MILLIS)
                     .forEach(hosts::set);
+            Stream.of(forgottenMillis, retiredMillis)
+                    .flatMap(untold -> untold.entrySet().stream())
+                    .filter(host ->
+                            host.getValue() > beganMillis - UNNOTICED_MILLIS && !found.tally.hasPartOn(host.getKey()))
+                    .forEach(host -> hosts.set(host.getKey()));
         }
         return hosts.stream()
                 .mapToObj(host -> topology.hosts().get(host).name())
@@ -359,7 +395,7 @@ final class Stories {
                 plan.tenant,
                 plan.place,
                 words.state(),
-                found.sum,
+                found.sum.shifted(aheadMillis.getAsLong()),
                 !words.unheardHosts().isEmpty() || !words.unreadableHosts().isEmpty() || found.sum.passedThrough(),
                 words.summary(),
                 words.sentences());

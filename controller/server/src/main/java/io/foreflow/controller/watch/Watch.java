@@ -34,10 +34,12 @@ public final class Watch implements AutoCloseable {
     private final ScheduledExecutorService thread = Chores.thread("watch");
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
     private final LinkFaults links = new LinkFaults();
+    private final SteadyClock clock = new SteadyClock();
     private final Stories stories;
     private final Foresight foresight;
     private final Map<Integer, AgentReport> reports = new HashMap<>();
     private Topology topology;
+    private int term;
     private Optional<PlanView> latest = Optional.empty();
 
     /** The sampler answers with nothing on a replica that does not lead. A name is empty if it is not known. */
@@ -51,7 +53,8 @@ public final class Watch implements AutoCloseable {
         this.topology = topology;
         this.sampler = sampler;
         this.foresight = foresight;
-        this.stories = new Stories(topology, names, foresight::reusedMillis, links);
+        this.stories = new Stories(topology, names, foresight::reusedMillis, clock::aheadMillis, links);
+        stories.follow(topology, clock.nowMillis());
         Map<String, Object> data = Map.of(
                 "controllers",
                         settings.controllers().stream().map(Address::toString).toList(),
@@ -64,14 +67,19 @@ public final class Watch implements AutoCloseable {
         whileLeading(
                 status,
                 "/api/shuffles",
-                (plan, query) -> stories.matching(nameIn(query), limitIn(query), System.currentTimeMillis()));
+                (plan, query) -> stories.matching(nameIn(query), limitIn(query), clock.nowMillis()));
         thread.execute(this::sample);
     }
 
     /** Safe from any thread. */
     public void reported(AgentReport report, int host) {
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = clock.nowMillis();
+        int nowTerm = foresight.terms();
         thread.execute(() -> {
+            if (term != nowTerm) {
+                term = nowTerm;
+                stories.beginTerm();
+            }
             reports.put(host, report.toBuilder().clearShuffles().build());
             stories.take(host, report, nowMillis);
             foresight.reported(host, report, nowMillis);
@@ -82,7 +90,7 @@ public final class Watch implements AutoCloseable {
     public void follow(Topology next) {
         thread.execute(() -> {
             topology = next;
-            stories.follow(next);
+            stories.follow(next, clock.nowMillis());
         });
     }
 
@@ -105,7 +113,7 @@ public final class Watch implements AutoCloseable {
                 agents,
                 plan,
                 stories.size(),
-                stories.countFetching(now.toEpochMilli()),
+                stories.countFetching(clock.nowMillis()),
                 foresight.savings().tonight(now.toEpochMilli()));
     }
 
@@ -147,7 +155,7 @@ public final class Watch implements AutoCloseable {
     }
 
     private void take(Optional<PlanView> view) {
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = clock.nowMillis();
         latest = view;
         view.ifPresent(plan -> {
             links.take(plan, nowMillis);
@@ -155,7 +163,7 @@ public final class Watch implements AutoCloseable {
             BitSet connected = new BitSet();
             topology.serving().forEach(connected::set);
             plan.absentHosts().forEach(connected::clear);
-            foresight.savings().setConnected(connected::get, nowMillis);
+            foresight.savings().setConnected(connected::get, System.currentTimeMillis());
         });
     }
 

@@ -17,12 +17,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StoriesTest {
     private long nowMillis = 1_000_000;
+    private long aheadMillis;
     private long reusedMillis = Long.MIN_VALUE;
 
     private final Stories stories = new Stories(
             Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 10),
             id -> "",
             id -> reusedMillis,
+            () -> aheadMillis,
             new LinkFaults());
 
     @Test
@@ -432,6 +434,63 @@ class StoriesTest {
 
         assertThat(story().measured().traffic().totalBytes()).isEqualTo(940);
         assertThat(story().measured().outputs()).isEqualTo(1);
+    }
+
+    @Test
+    void aReplicaThatLeadsAgainKnowsThatItMissedTheTimeBetween() {
+        beginTerm();
+        report(0, 1, written().setName("other/0"));
+        nowMillis += 300_000;
+
+        stories.beginTerm();
+        stories.take(
+                1,
+                AgentReport.newBuilder()
+                        .setIncarnation(2)
+                        .setKnownAgeMillis(15_000)
+                        .build(),
+                nowMillis);
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+
+        assertThat(story().partial()).isTrue();
+        assertThat(text()).contains("h1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, true", "100000, false"})
+    void aNewLeaderDoubtsAHostThatHasDroppedAccountsOfThatTime(long agoMillis, boolean isPartial) {
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+        stories.take(
+                1,
+                AgentReport.newBuilder()
+                        .setKnownAgeMillis(600_000)
+                        .setForgottenAgeMillis(agoMillis)
+                        .build(),
+                nowMillis);
+
+        assertThat(story().partial()).isEqualTo(isPartial);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, true", "100000, false"})
+    void andOneThatHasBeenRetiredSince(long agoMillis, boolean isPartial) {
+        List<Topology.Host> hosts =
+                List.of(new Topology.Host("h0", "127.0.0.1", 0), new Topology.Host("h1", "127.0.0.2", 1, true));
+        Rate rate = Rate.parse("1Gbit/s");
+        stories.follow(new Topology(1, rate, rate, 10, hosts, Topology.Marks.NONE), nowMillis - agoMillis);
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+
+        assertThat(story().partial()).isEqualTo(isPartial);
+    }
+
+    @Test
+    void settingTheClockMovesAStoryAndDoesNotLengthenIt() {
+        aheadMillis = 3_600_000;
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+        aheadMillis = 7;
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+
+        assertThat(story().measured().fetchingMillis()).containsExactly(nowMillis - 15_000 + 7, nowMillis - 5000 + 7);
     }
 
     private void fetchWhileHostOneIsAway() {

@@ -6,6 +6,7 @@ import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -15,10 +16,21 @@ final class FetchTimes {
     private static final int JOBS_MAX = 10_000;
 
     private static final int SPELLS_MAX = 256;
+    /** Reports that are sent again date the same fetches a little differently. */
+    private static final double NOTABLE_SECONDS = 0.25;
 
     private final Object2ObjectLinkedOpenHashMap<String, Spells> byJob = new Object2ObjectLinkedOpenHashMap<>();
 
-    synchronized void take(AgentReport report, long nowMillis) {
+    private final RunLog log;
+    /** How far the time of day is ahead of the spells' clock. */
+    private long aheadMillis;
+
+    FetchTimes(RunLog log) {
+        this.log = log;
+    }
+
+    synchronized void take(AgentReport report, long steadyMillis, long nowMillis) {
+        aheadMillis = nowMillis - steadyMillis;
         for (ShuffleReport shuffle : Stream.concat(
                         report.getInheritedList().stream(), report.getShufflesList().stream())
                 .toList()) {
@@ -26,7 +38,7 @@ final class FetchTimes {
             Spells spells = Objects.requireNonNullElseGet(byJob.get(job), () -> new Spells(SPELLS_MAX));
             // A service's log tells only when fetches have ended.
             if (shuffle.getWaits().getUntimedBytes() == 0) {
-                spells.addFetches(shuffle, nowMillis);
+                spells.addFetches(shuffle, steadyMillis);
             }
             byJob.putAndMoveToLast(job, spells);
             if (byJob.size() > JOBS_MAX) {
@@ -35,14 +47,30 @@ final class FetchTimes {
         }
     }
 
-    /** The run with that time, if it has ended and agents have told of it. */
-    synchronized JobRun completed(JobRun run, boolean sharesId) {
+    /** The run with that time, if it has ended and agents have told of more than it has. */
+    synchronized JobRun completed(JobRun run) {
         Spells spells = byJob.get(run.getId());
-        if (spells == null || run.getEndMillis() == 0 || run.hasFetchingSeconds()) {
+        if (spells == null || run.getEndMillis() == 0) {
             return run;
         }
         // A run's times are by another machine's clock, so they bound only what could be another run's.
-        double seconds = sharesId ? spells.secondsWithin(run.getStartMillis(), run.getEndMillis()) : spells.seconds();
-        return run.toBuilder().setFetchingSeconds((float) seconds).build();
+        double seconds = log.reusedMillis(run.getId()) == Long.MIN_VALUE
+                ? spells.seconds()
+                : spells.secondsWithin(run.getStartMillis() - aheadMillis, run.getEndMillis() - aheadMillis);
+        return run.hasFetchingSeconds() && seconds < run.getFetchingSeconds() + NOTABLE_SECONDS
+                ? run
+                : run.toBuilder().setFetchingSeconds((float) seconds).build();
+    }
+
+    private boolean hasMoreOf(JobRun run) {
+        return completed(run).getFetchingSeconds() > run.getFetchingSeconds();
+    }
+
+    /** The stored runs of which agents have since told more, as one does that reports seldom or was cut off. */
+    synchronized List<JobRun> outdated() {
+        return byJob.keySet().stream()
+                .flatMap(id -> log.find(id).stream())
+                .filter(this::hasMoreOf)
+                .toList();
     }
 }

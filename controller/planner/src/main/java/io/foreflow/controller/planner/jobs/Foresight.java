@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -40,10 +41,11 @@ public final class Foresight {
     private final Survey survey;
     private final Listings listings;
     private final Savings savings;
-    private final FetchTimes fetchTimes = new FetchTimes();
+    private final FetchTimes fetchTimes;
     /** The planner's. */
     private final MatchedRules matched = new MatchedRules();
 
+    private final AtomicInteger terms = new AtomicInteger();
     private volatile ShuffleTimes times;
     private volatile Pressure pressure = Pressure.NONE;
 
@@ -57,7 +59,8 @@ public final class Foresight {
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(log, wallMillis.getAsLong());
         savings = new Savings(nights, wallMillis.getAsLong());
-        listings = new Listings(log, nights, this::completed);
+        fetchTimes = new FetchTimes(log);
+        listings = new Listings(log, nights, run -> savings.completed(times.completed(run)), fetchTimes);
         survey = new Survey(log, nights, rules, wallMillis.getAsLong());
     }
 
@@ -68,6 +71,7 @@ public final class Foresight {
 
     /** A new planner has missed part of every job that is running. */
     public void watchAfresh() {
+        terms.incrementAndGet();
         times = new ShuffleTimes(log, wallMillis.getAsLong());
         pressure = Pressure.NONE;
         listings.beginTerm();
@@ -87,9 +91,16 @@ public final class Foresight {
         return listings.newsInSaved(saved, wallMillis.getAsLong());
     }
 
-    public void reported(int host, AgentReport report, long nowMillis) {
+    /** How many planners this replica has had. */
+    public int terms() {
+        return terms.get();
+    }
+
+    /** {@code steadyMillis} is by a clock that is never set. */
+    public void reported(int host, AgentReport report, long steadyMillis) {
+        long nowMillis = wallMillis.getAsLong();
         savings.take(host, report, nowMillis);
-        fetchTimes.take(report, nowMillis);
+        fetchTimes.take(report, steadyMillis, nowMillis);
     }
 
     public Savings savings() {
@@ -241,11 +252,6 @@ public final class Foresight {
     /** Names mean what they do in {@link #learnt}, but never more than in an earlier order. */
     private String toStored(String pattern) {
         return newestRoutine().names.toStored(pattern, log.ordersOf(pattern));
-    }
-
-    private JobRun completed(JobRun run) {
-        return fetchTimes.completed(
-                savings.completed(times.completed(run)), log.reusedMillis(run.getId()) > Long.MIN_VALUE);
     }
 
     private Routine newestRoutine() {

@@ -36,11 +36,13 @@ final class Listings {
     private final RunLog log;
     private final Nights nights;
     private final UnaryOperator<JobRun> withShuffles;
+    private final FetchTimes fetchTimes;
     private final Map<String, Long> listedMillisById = new HashMap<>();
     /** By id. The log may have dropped these, or never taken them, and rules still need their names. */
     private final Object2ObjectLinkedOpenHashMap<String, JobRun> seenRunning = new Object2ObjectLinkedOpenHashMap<>();
 
-    Listings(RunLog log, Nights nights, UnaryOperator<JobRun> withShuffles) {
+    Listings(RunLog log, Nights nights, UnaryOperator<JobRun> withShuffles, FetchTimes fetchTimes) {
+        this.fetchTimes = fetchTimes;
         this.log = log;
         this.nights = nights;
         this.withShuffles = withShuffles;
@@ -130,11 +132,12 @@ final class Listings {
         // One that ended while it was being listed may be there twice, and its end comes last.
         Map<Map.Entry<String, Long>, JobRun> distinct = new LinkedHashMap<>();
         runs.forEach(run -> distinct.put(Map.entry(run.getId(), run.getStartMillis()), run));
-        List<JobRun> unknown = distinct.values().stream()
-                .filter(run -> log.holds(run)
+        distinct.values()
+                .removeIf(run -> !(log.holds(run)
                         ? log.lacksEndOf(run) || log.lacksMeasuresOf(run) || log.lacksMoveOf(run)
-                        : !isForgotten(run, tonight))
-                .toList();
+                        : !isForgotten(run, tonight)));
+        fetchTimes.outdated().forEach(run -> distinct.putIfAbsent(Map.entry(run.getId(), run.getStartMillis()), run));
+        List<JobRun> unknown = List.copyOf(distinct.values());
         if (unknown.isEmpty()) {
             return Optional.empty();
         }
@@ -149,7 +152,7 @@ final class Listings {
         for (Iterator<JobRun> each = unknown.iterator(); each.hasNext() && bytes < CHANGE_MAX_BYTES; ) {
             JobRun run = log.withHeldMeasures(each.next());
             if (run.getStartMillis() >= change.getKeepFromMillis()) {
-                JobRun whole = run.getShufflesCount() > 0 ? run : withShuffles.apply(run);
+                JobRun whole = fetchTimes.completed(run.getShufflesCount() > 0 ? run : withShuffles.apply(run));
                 change.addRuns(whole);
                 bytes += whole.getSerializedSize();
             }
