@@ -126,7 +126,9 @@ final class JobNames {
         List<String> gained = undatedByName.keySet().stream()
                 .filter(name -> matchesMasked(pattern, name, true) && !matchesMasked(pattern, name, false))
                 .toList();
-        return !gained.isEmpty() && gained.stream().map(this::masked).allMatch(pattern::equals)
+        return !gained.isEmpty()
+                        && gained.stream()
+                                .allMatch(name -> NumberedName.of(masked(name)).covers(NumberedName.of(pattern)))
                 ? ANY_MASKED + pattern
                 : pattern;
     }

@@ -102,14 +102,25 @@ final class LongLived {
 
     /** Short stints count once a night, since a server that will not start has many. */
     private boolean areMostlyLong(List<Stint> stints) {
-        long longCount = stints.stream().filter(this::isLong).count();
-        return longCount > 0
-                && longCount
-                        >= stints.stream()
-                                .filter(stint -> stint.hasEnded && !isLong(stint))
+        List<Stint> longs = stints.stream().filter(this::isLong).toList();
+        List<Stint> shorts = stints.stream()
+                .filter(stint -> stint.hasEnded && !isLong(stint))
+                .toList();
+        boolean isOneHang =
+                longs.size() == 1 && shorts.stream().anyMatch(stint -> areOnOneSchedule(stint, longs.get(0)));
+        return !longs.isEmpty()
+                && !isOneHang
+                && longs.size()
+                        >= shorts.stream()
                                 .map(stint -> nights.numberAt(stint.startMillis))
                                 .distinct()
                                 .count();
+    }
+
+    private boolean areOnOneSchedule(Stint one, Stint other) {
+        double periods = Math.abs(one.startMillis - other.startMillis)
+                / (double) nights.period().toMillis();
+        return periods > 0.5 && Math.abs(periods - Math.rint(periods)) <= 1.0 / RESTART_PERIOD_PARTS;
     }
 
     private boolean isLong(Stint stint) {

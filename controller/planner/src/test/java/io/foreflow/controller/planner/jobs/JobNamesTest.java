@@ -72,6 +72,15 @@ class JobNamesTest {
     }
 
     @Test
+    void theLastOfSeveralStepsCanBeForgottenByTheNameThatItHadAmongThem() {
+        String order = new JobNames(List.of(runs("step2_1043"), runs("step2_1045"))).toStored("step2_#", List.of());
+
+        assertThat(runs("step2_1043", "step3_1043"))
+                .extracting(run -> JobNames.matchesStored(order, run))
+                .containsExactly(true, false);
+    }
+
+    @Test
     void aRetryUnderTheNextNumberIsTheSameJob() {
         List<JobRun> night = new ArrayList<>(runs("load 7", "load 8"));
         night.set(0, night.get(0).toBuilder().setFailed(true).build());

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each night, extract and publish run from hour 1 to hour 4.5. Times are hours from tonight's start, and it is hour 3. */
 class LongLivedTest {
@@ -87,6 +88,28 @@ class LongLivedTest {
         assertThat(foresight.forecast().expectedEndMillis()).isCloseTo(millis(4.5), within(5000L));
         assertThat(foresight.forecast().longLived()).isEmpty();
         assertThat(foresight.night(3).orElseThrow().endMillis()).isEqualTo(millis(3.5 - 72));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"48, 24", "24, 48"})
+    void soIsOneThatHungOnOneOfItsOnlyTwoNights(int soundBack, int hungBack) {
+        batch();
+        ran("archive", 2 - soundBack, 8 - soundBack);
+        add("archive", 2 - hungBack, 22 - hungBack, true);
+        ran("archive", 2, Double.NaN);
+
+        assertThat(foresight.forecast().expectedEndMillis()).isCloseTo(millis(8), within(5000L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "by its times it is a stream, unless the period is set",
+            withExceptions = AssertionError.class)
+    void aWholeBatchThatRecursHourlyIsForecast() {
+        IntStream.range(-120, (int) NOW).forEach(hour -> ran("load", hour, hour + 0.5));
+        ran("load", NOW - 0.01, Double.NaN);
+
+        assertThat(foresight.forecast().longLived()).isEmpty();
     }
 
     @Test
