@@ -30,6 +30,7 @@ A reducer's timeout restarts at any byte, and a reply has no room for a spare me
 | **One byte of that header** | Chosen. It has at least 41, of which the last is kept. At 4 s each they last 160 s |
 
 Only the last was built. A reader with a timeout of 1.5 s outlasts a hold of 4 s with it, and fails without it.
+It [failed jobs whose connections broke](bugs/broken-hold-blames-every-map.md), and gave way to the whole header and bytes of the block.
 
 ## A lapse gave a whole reply away
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import io.foreflow.hook.protocol.Events.Reason;
 import io.foreflow.hook.protocol.Orders;
@@ -60,9 +61,9 @@ class HadoopIT extends OnHost {
         assertThat(agent.heard("stoodAside")).isEmpty();
     }
 
-    /** The hold outlasts the server's own timeout for idle connections. */
+    /** The hold outlasts the server's own timeout for idle connections. A reducer that waited outside a block would blame every map for a broken connection. */
     @Test
-    void aKeptConnectionsHeldReplyTricklesItsHeaderAndReadsNoBlock() throws Exception {
+    void aKeptConnectionsHeldReplyWaitsInsideItsBlockWhichTrickles() throws Exception {
         MapOutputs outputs = host.start(
                         line, encrypted, KEEP_ALIVE, "-Dmapreduce.shuffle.connection-keep-alive.timeout=2")
                 .mapOutputs(4, 1000);
@@ -75,8 +76,10 @@ class HadoopIT extends OnHost {
         long stream = agent.awaitHeard("asked", 8).get(4).number(0);
         agent.orders().release(stream, 0);
         fetcher.expect(outputs, 0, 1);
-        fetcher.in.mark(6);
-        assertThat(fetcher.in.readNBytes(6)).isEqualTo(Arrays.copyOf(outputs.segment(1), 6));
+        int earlyBytes = outputs.segment(1).length - 1000 + 6;
+        fetcher.in.mark(earlyBytes);
+        assertThat(assertTimeout(Duration.ofSeconds(18), () -> fetcher.in.readNBytes(earlyBytes)))
+                .isEqualTo(Arrays.copyOf(outputs.segment(1), earlyBytes));
         fetcher.in.reset();
 
         assertThat(agent.heard("answered").size() == 5 || !agent.heard("passed").isEmpty())
@@ -89,6 +92,18 @@ class HadoopIT extends OnHost {
                     .as("the server still closes it when it is idle")
                     .isNegative();
         }
+    }
+
+    /** The agent releases nothing. */
+    @Test
+    void aBlockThatHasTooFewBytesToTrickleGoesAlone() throws Exception {
+        MapOutputs outputs = host.start(line, encrypted).mapOutputs(2, 2);
+        MockAgent agent = host.agent(Duration.ofMillis(500), Duration.ofSeconds(100));
+
+        host.fetcher().ask(outputs).expect(outputs);
+
+        assertThat(agent.awaitHeard("answered", 2)).allMatch(answer -> answer.number(2) == 2);
+        assertThat(agent.heard("stoodAside")).isEmpty();
     }
 
     @Test

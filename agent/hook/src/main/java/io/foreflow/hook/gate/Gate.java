@@ -59,7 +59,7 @@ public final class Gate {
 
     /**
      * @param onward takes each held request as its wait ends. The server may answer before that returns
-     * @param signOfLife resets the client's timeout, which the server cannot know, and reads nothing from a disk
+     * @param signOfLife resets the client's timeout, which the server cannot know, and waits for no disk
      */
     public Gate(Book book, String framework, Connection connection, Consumer<Object> onward, Runnable signOfLife) {
         this.onward = onward;
@@ -137,6 +137,19 @@ public final class Gate {
             holds.passThrough(stream, Integer.MAX_VALUE, Reason.ORDER);
             end(stream);
         }
+    }
+
+    /** Sends a stream's held requests on, up to this one, whose client can be kept waiting no longer. */
+    public void letGoThrough(long key, int chunk) {
+        Stream stream = open(key);
+        if (stream != null) {
+            holds.passThrough(stream, chunk, Reason.LIMIT);
+        }
+    }
+
+    /** How long a client whose requests are held goes without a sign of life. */
+    public long quietNanos() {
+        return heldUnder.quietNanos;
     }
 
     /** The client can bear no more delay. What is held goes soon, and requests are only told of until the next stream opens. */

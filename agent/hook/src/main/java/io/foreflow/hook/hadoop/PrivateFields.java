@@ -2,7 +2,7 @@ package io.foreflow.hook.hadoop;
 
 import java.lang.reflect.Field;
 
-/** A ShuffleHandler shows neither its limit on connections nor their count. */
+/** A ShuffleHandler shows neither its limit on connections, nor their count, nor the files that it sends. */
 public final class PrivateFields {
     private PrivateFields() {}
 
@@ -11,9 +11,7 @@ public final class PrivateFields {
         Object value = owner;
         try {
             for (String name : names) {
-                Field field = find(value.getClass(), name);
-                field.setAccessible(true);
-                value = field.get(value);
+                value = find(value.getClass(), name).get(value);
             }
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
@@ -21,9 +19,19 @@ public final class PrivateFields {
         return value;
     }
 
+    public static void write(Object owner, String name, long value) {
+        try {
+            find(owner.getClass(), name).setLong(owner, value);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     private static Field find(Class<?> type, String name) throws NoSuchFieldException {
         try {
-            return type.getDeclaredField(name);
+            Field field = type.getDeclaredField(name);
+            field.setAccessible(true);
+            return field;
         } catch (NoSuchFieldException e) {
             if (type.getSuperclass() == null) {
                 throw e;

@@ -4,8 +4,12 @@ import io.foreflow.hook.Server;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Connection;
 import io.foreflow.hook.gate.Gate;
+import io.foreflow.hook.gate.PassingThreads;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shows a gate the replies on one of a ShuffleHandler's connections, whatever its Netty. A request is signed and names many
  * maps, so it goes to the server at once. When the server accepts it, each map becomes one of the gate's requests, and that
- * map's writes wait here until the gate has let it go. No write ever overtakes another.
+ * map's block waits here until the gate has let it go. No write ever overtakes another. The map's header goes first, since a reducer
+ * whose connection breaks outside a block blames every map that is left, and soon gives up.
  *
  * <p>The connection's thread owns it. The server would send an exception to the reducer, so none leaves a public method.
  */
@@ -30,19 +35,29 @@ public final class Replies {
         void discard() throws Exception;
     }
 
-    /** The map's name and sizes, which take at least 41 bytes. */
+    /** The map's name and sizes. */
     public interface Header extends Write {
-        /** Sends one more of its bytes. Returns false if only the last is left, on which the reducer reserves memory for the map. */
-        boolean trickle();
-
-        void sendRest();
+        void send();
     }
 
-    /** The map's block, as an open file of which nothing has been read yet. */
+    /** The map's block, as an open file. */
     public interface Body extends Write {
+        long sizeBytes();
+
+        /** From another thread. It changes nothing of what will be sent. */
+        void readStart(ByteBuffer into) throws IOException;
+
+        /** Sends its next byte, which {@link #send} then leaves out. */
+        void sendEarly(byte next);
+
         void send(Gate.@Nullable Answer answer);
     }
 
+    /** Each waits for its turn at a busy disk, and with fewer a crowd's first signs of life would be late. */
+    public static final ThreadPoolExecutor READERS = PassingThreads.upTo(64, "foreflow-hook-trickle");
+
+    private final Connection connection;
+    private final ThreadPoolExecutor readers;
     private final Gate gate;
     private final Runnable countClients;
     /** Of one map, or on Netty 3 of up to {@code mapreduce.shuffle.max.session-open-files}. */
@@ -51,6 +66,11 @@ public final class Replies {
     /** The target of the request that the server has yet to accept or refuse. */
     private @Nullable String target;
 
+    /** Of the block that is next, while that is held. */
+    private @Nullable Trickle trickle;
+
+    private boolean owesSignOfLife;
+    private boolean isClosed;
     private long reply;
     private int maps;
     private int mapsAllowed;
@@ -58,10 +78,17 @@ public final class Replies {
     private boolean hasDeadline;
     private boolean leftAlone;
 
-    public Replies(Book book, Connection connection, IntSupplier serversConnections, int connectionsMax) {
+    public Replies(
+            Book book,
+            Connection connection,
+            IntSupplier serversConnections,
+            int connectionsMax,
+            ThreadPoolExecutor readers) {
+        this.connection = connection;
+        this.readers = readers;
         countClients = () -> book.countClients(Server.HADOOP, serversConnections.getAsInt(), connectionsMax);
         countClients.run();
-        gate = new Gate(book, Server.HADOOP, connection, this::allow, this::trickle);
+        gate = new Gate(book, Server.HADOOP, connection, this::allow, this::signOfLife);
     }
 
     public Gate gate() {
@@ -127,10 +154,13 @@ public final class Replies {
 
     public void closed() {
         leftAlone = true;
-        Write[] unsent = waiting.toArray(new Write[0]);
-        waiting.clear();
+        isClosed = true;
         gate.closed();
-        for (Write write : unsent) {
+        sendAllowed();
+    }
+
+    private void discardAll() {
+        for (Write write; (write = waiting.poll()) != null; ) {
             try {
                 write.discard();
             } catch (Throwable e) {
@@ -154,13 +184,43 @@ public final class Replies {
 
     /** A write that ends at once makes the server write the next map, so this method may be entered again. */
     private void sendAllowed() {
-        while (!waiting.isEmpty() && (mapsBegun < mapsAllowed || leftAlone)) {
-            Write next = waiting.remove();
-            if (next instanceof Header) {
-                ((Header) next).sendRest();
+        for (Write next; (next = waiting.peek()) != null; ) {
+            if (next instanceof Body && mapsBegun >= mapsAllowed && !leftAlone) {
+                beginTrickle((Body) next);
+                return;
+            } else if (trickle != null && !trickle.stop()) {
+                return;
+            }
+            trickle = null;
+            owesSignOfLife = false;
+            if (isClosed) {
+                discardAll();
+            } else if (waiting.remove() instanceof Header) {
+                ((Header) next).send();
             } else {
                 send((Body) next);
             }
+        }
+    }
+
+    private void beginTrickle(Body held) {
+        try {
+            if (trickle == null) {
+                trickle = new Trickle(held, connection, gate.quietNanos(), readers, this::trickleIsRead);
+            }
+        } catch (Throwable e) {
+            standAside(e);
+        }
+    }
+
+    private void trickleIsRead() {
+        try {
+            sendAllowed();
+            if (owesSignOfLife) {
+                signOfLife();
+            }
+        } catch (Throwable e) {
+            standAside(e);
         }
     }
 
@@ -176,11 +236,12 @@ public final class Replies {
         body.send(answer);
     }
 
-    /** A reducer's timeout starts again at any byte, and a header's bytes need no disk. */
-    private void trickle() {
-        Write next = waiting.peek();
-        if (next instanceof Header && !((Header) next).trickle()) {
-            gate.holdNoMore();
+    private void signOfLife() {
+        Trickle bytes = trickle;
+        owesSignOfLife = bytes != null && !bytes.isRead();
+        // A block that is too short has been read whole by now.
+        if (bytes != null && bytes.isRead() && !bytes.sendOne()) {
+            gate.letGoThrough(reply, mapsBegun);
         }
     }
 

@@ -3,7 +3,6 @@ package io.foreflow.hook.gate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Orders;
 import java.lang.reflect.Proxy;
@@ -328,15 +327,35 @@ class GateTest {
     }
 
     @Test
-    void aReplyGoesWhenItsHeaderHasNoByteLeftForASignOfLife() {
-        ToyShuffleHandler server = new ToyShuffleHandler(new Replies(rig.book, rig, () -> 1, 0), new Random(1));
+    void aHeldMapsHeaderGoesAtOnceAndItsBlockTricklesUntilTheLimit() {
+        ToyShuffleHandler server = new ToyShuffleHandler(rig.book, rig, new Random(1));
         server.answer(1);
-        rig.passMillis(163_990, true);
-        assertThat(server.gone).isEmpty();
+        assertThat(server.gone).hasSize(1);
+        rig.passMillis(169_990, true);
+        assertThat(server.gone).hasSize(1);
+        assertThat(server.earlyBytes).isEqualTo(170 / 4);
 
         rig.passMillis(20, true);
 
         assertThat(server.gone).isEqualTo(server.written);
+    }
+
+    @Test
+    void aBlockIsReadOnlyAfterThreeSecondsAndIsNotClosedMeanwhile() {
+        ToyShuffleHandler server = new ToyShuffleHandler(rig.book, rig, new Random(1));
+        List<Runnable> reads = new ArrayList<>();
+        server.reader = reads::add;
+        server.answer(1);
+        rig.passMillis(2990, true);
+        assertThat(reads).isEmpty();
+        rig.passMillis(20, true);
+
+        server.close();
+
+        assertThat(server.discards).isZero();
+        reads.get(0).run();
+        rig.passMillis(5, true);
+        assertThat(server.discards).isOne();
     }
 
     /** The server keeps one to three maps open, and reducers hang up, beside all that goes wrong above. */
@@ -346,7 +365,7 @@ class GateTest {
         for (int seed = 0; seed < 3000; seed++) {
             Random random = new Random(seed);
             Rig run = new Rig();
-            ToyShuffleHandler server = new ToyShuffleHandler(new Replies(run.book, run, () -> 1, 0), random);
+            ToyShuffleHandler server = new ToyShuffleHandler(run.book, run, random);
             run.eventsUntilError = random.nextBoolean() ? random.nextInt(40) : -1;
             server.answer(1 + random.nextInt(20));
             for (int step = random.nextInt(30); step > 0; step--) {

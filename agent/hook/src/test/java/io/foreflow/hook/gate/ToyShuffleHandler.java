@@ -1,17 +1,24 @@
 package io.foreflow.hook.gate;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.foreflow.hook.hadoop.Replies;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 /** Writes one reply as Hadoop's server does: each map that ends makes it write another, perhaps before that write returns. */
 final class ToyShuffleHandler {
     final List<Replies.Write> written = new ArrayList<>();
     final List<Replies.Write> gone = new ArrayList<>();
     int discards;
+    int earlyBytes;
+    Executor reader = Runnable::run;
 
     private final Replies replies;
     private final Random random;
@@ -19,8 +26,13 @@ final class ToyShuffleHandler {
     private int unwritten;
     private int unfinished;
 
-    ToyShuffleHandler(Replies replies, Random random) {
-        this.replies = replies;
+    ToyShuffleHandler(Book book, Connection connection, Random random) {
+        replies = new Replies(book, connection, () -> 1, 0, new ScheduledThreadPoolExecutor(0) {
+            @Override
+            public void execute(Runnable read) {
+                reader.execute(read);
+            }
+        });
         this.random = random;
     }
 
@@ -58,7 +70,7 @@ final class ToyShuffleHandler {
         if (unwritten > 0) {
             unwritten--;
             Header header = new Header();
-            write(header, header::sendRest);
+            write(header, header::send);
             Body body = new Body();
             write(body, () -> body.send(null));
         }
@@ -82,20 +94,29 @@ final class ToyShuffleHandler {
     }
 
     private final class Header extends Part implements Replies.Header {
-        private int bytesLeft = 41;
-
         @Override
-        public boolean trickle() {
-            return --bytesLeft > 0;
-        }
-
-        @Override
-        public void sendRest() {
+        public void send() {
             gone.add(this);
         }
     }
 
     private final class Body extends Part implements Replies.Body {
+        @Override
+        public long sizeBytes() {
+            return 1000;
+        }
+
+        @Override
+        public void readStart(ByteBuffer into) {
+            into.position(into.limit());
+        }
+
+        @Override
+        public void sendEarly(byte next) {
+            assertThat(written.get(gone.size())).isSameAs(this);
+            earlyBytes++;
+        }
+
         @Override
         public void send(Gate.Answer answer) {
             gone.add(this);

@@ -1,11 +1,16 @@
 package io.foreflow.hook.hadoop.linked;
 
 import io.foreflow.hook.gate.Gate;
+import io.foreflow.hook.hadoop.OpenBlocks;
 import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.protocol.Events;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import org.jboss.netty.buffer.ChannelBuffer;
+import org.jboss.netty.buffer.ChannelBuffers;
 import org.jboss.netty.channel.ChannelFuture;
 import org.jboss.netty.channel.ChannelHandlerContext;
 import org.jboss.netty.channel.ChannelStateEvent;
@@ -93,17 +98,7 @@ final class Netty3Handler extends SimpleChannelHandler {
         }
 
         @Override
-        public boolean trickle() {
-            ChannelBuffer bytes = (ChannelBuffer) write.getMessage();
-            if (bytes.readableBytes() > 1) {
-                Channels.write(context, Channels.future(write.getChannel()), bytes.readBytes(1));
-                return true;
-            }
-            return false;
-        }
-
-        @Override
-        public void sendRest() {
+        public void send() {
             context.sendDownstream(write);
         }
 
@@ -113,10 +108,41 @@ final class Netty3Handler extends SimpleChannelHandler {
         }
     }
 
+    private static final class Rest implements FileRegion {
+        private final FileRegion whole;
+        private final int skippedBytes;
+
+        Rest(FileRegion whole, int skippedBytes) {
+            this.whole = whole;
+            this.skippedBytes = skippedBytes;
+        }
+
+        @Override
+        public long getPosition() {
+            return whole.getPosition() + skippedBytes;
+        }
+
+        @Override
+        public long getCount() {
+            return whole.getCount() - skippedBytes;
+        }
+
+        @Override
+        public long transferTo(WritableByteChannel socket, long position) throws IOException {
+            return whole.transferTo(socket, skippedBytes + position);
+        }
+
+        @Override
+        public void releaseExternalResources() {
+            whole.releaseExternalResources();
+        }
+    }
+
     private final class Body implements Replies.Body {
         private final ChannelHandlerContext context;
         private final MessageEvent write;
         private final long sizeBytes;
+        private int earlyBytes;
 
         Body(ChannelHandlerContext context, MessageEvent write, long sizeBytes) {
             this.context = context;
@@ -125,9 +151,35 @@ final class Netty3Handler extends SimpleChannelHandler {
         }
 
         @Override
+        public long sizeBytes() {
+            return sizeBytes;
+        }
+
+        @Override
+        public void readStart(ByteBuffer into) throws IOException {
+            Object file = write.getMessage();
+            long start = file instanceof FileRegion
+                    ? ((FileRegion) file).getPosition()
+                    : ((ChunkedFile) file).getStartOffset();
+            OpenBlocks.fileOf(file).read(into, start);
+        }
+
+        @Override
+        public void sendEarly(byte next) {
+            ChannelBuffer early = ChannelBuffers.wrappedBuffer(new byte[] {next});
+            if (write.getMessage() instanceof FileRegion) {
+                earlyBytes++;
+            } else {
+                OpenBlocks.skipOneByte(write.getMessage());
+            }
+            Channels.write(context, Channels.future(write.getChannel()), early);
+        }
+
+        @Override
         public void send(Gate.@Nullable Answer answer) {
+            Object rest = earlyBytes == 0 ? write.getMessage() : new Rest((FileRegion) write.getMessage(), earlyBytes);
             if (answer == null) {
-                context.sendDownstream(write);
+                Channels.write(context, write.getFuture(), rest);
                 return;
             }
             // The gate must hear first, since on hearing the server sends the next map, or closes the connection.
@@ -144,7 +196,7 @@ final class Netty3Handler extends SimpleChannelHandler {
                 }
             });
             unfinished.add(answer);
-            Channels.write(context, own, write.getMessage());
+            Channels.write(context, own, rest);
         }
 
         /** The server's own listener closes a region's file. */

@@ -28,7 +28,8 @@ public final class Netty3Installer implements BiConsumer<Object, Object> {
                 book,
                 new Netty3Connection(context.getChannel(), timer),
                 ((Collection<?>) PrivateFields.read(shuffle, "this$0", "accepted"))::size,
-                (Integer) PrivateFields.read(shuffle, "this$0", "maxShuffleConnections"));
+                (Integer) PrivateFields.read(shuffle, "this$0", "maxShuffleConnections"),
+                Replies.READERS);
         context.getPipeline().addBefore(context.getName(), "foreflow", new Netty3Handler(replies));
     }
 }

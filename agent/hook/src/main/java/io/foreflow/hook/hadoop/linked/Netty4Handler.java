@@ -1,9 +1,12 @@
 package io.foreflow.hook.hadoop.linked;
 
 import io.foreflow.hook.gate.Gate;
+import io.foreflow.hook.hadoop.OpenBlocks;
+import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.netty.linked.Progress;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -11,8 +14,11 @@ import io.netty.channel.FileRegion;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.stream.ChunkedFile;
 import io.netty.handler.stream.ChunkedInput;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import org.jspecify.annotations.Nullable;
 
@@ -69,16 +75,7 @@ final class Netty4Handler extends ChannelDuplexHandler {
         }
 
         @Override
-        public boolean trickle() {
-            if (bytes.readableBytes() > 1) {
-                context.writeAndFlush(bytes.readRetainedSlice(1));
-                return true;
-            }
-            return false;
-        }
-
-        @Override
-        public void sendRest() {
+        public void send() {
             context.write(bytes, promise);
         }
 
@@ -100,6 +97,29 @@ final class Netty4Handler extends ChannelDuplexHandler {
             this.file = file;
             this.sizeBytes = sizeBytes;
             this.promise = promise;
+        }
+
+        @Override
+        public long sizeBytes() {
+            return sizeBytes;
+        }
+
+        @Override
+        public void readStart(ByteBuffer into) throws IOException {
+            long start =
+                    file instanceof FileRegion ? ((FileRegion) file).position() : ((ChunkedFile) file).startOffset();
+            OpenBlocks.fileOf(file).read(into, start);
+        }
+
+        @Override
+        public void sendEarly(byte next) {
+            ByteBuf early = Unpooled.wrappedBuffer(new byte[] {next});
+            if (file instanceof FileRegion) {
+                PrivateFields.write(file, "transferred", ((FileRegion) file).transferred() + 1);
+            } else {
+                OpenBlocks.skipOneByte(file);
+            }
+            context.writeAndFlush(early);
         }
 
         @Override

@@ -27,7 +27,8 @@ public final class Netty4Installer implements BiConsumer<Object, Object> {
                     book,
                     new NettyConnection(channel),
                     ((Number) PrivateFields.read(initializer, "handlerContext", "activeConnections"))::intValue,
-                    (Integer) PrivateFields.read(initializer, "handlerContext", "maxShuffleConnections"));
+                    (Integer) PrivateFields.read(initializer, "handlerContext", "maxShuffleConnections"),
+                    Replies.READERS);
             channel.pipeline().addBefore("shuffle", NAME, new Netty4Handler(replies));
             Unmarking.install(channel, replies.gate());
         }

@@ -1,14 +1,11 @@
 package io.foreflow.hook.spark.linked;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.foreflow.hook.gate.Book;
-import io.foreflow.hook.gate.Link;
+import io.foreflow.hook.gate.PassingThreads;
 import io.netty.channel.Channel;
 import java.lang.reflect.Field;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.server.OneForOneStreamManager;
@@ -22,8 +19,6 @@ import org.apache.spark.network.util.TransportConf;
  * all blocks up as it opens their stream. All of a server's connections share this.
  */
 final class Lookups {
-    private static final long IDLE_MILLIS = 200;
-
     private final Field requests = field(TransportChannelHandler.class, "requestHandler");
     private final Field manager = field(TransportRequestHandler.class, "streamManager");
     private final Field streams = field(OneForOneStreamManager.class, "streams");
@@ -32,13 +27,7 @@ final class Lookups {
     private final SharedNames names;
 
     /** Not a server's thread, which a cold index or a hung disk would stop. More than one would add to the disks' streams. */
-    private final ThreadPoolExecutor thread = new ThreadPoolExecutor(
-            0,
-            1,
-            IDLE_MILLIS,
-            MILLISECONDS,
-            new LinkedBlockingQueue<>(),
-            task -> Link.newThread("foreflow-hook-lookups", task));
+    private final ThreadPoolExecutor thread = PassingThreads.upTo(1, "foreflow-hook-lookups");
 
     Lookups(Book book) throws ReflectiveOperationException {
         Class<?> stream = Class.forName(OneForOneStreamManager.class.getName() + "$StreamState");
