@@ -4,6 +4,9 @@ Three models tested release 0.3.0 (commit f8a86fc8) as separate real processes: 
 They made 22 finds, and none gave a job a wrong byte or answer. Most causes come from reading. The machine was overloaded, so counts are firmer than times.
 
 Other models then tested the first fixes, at commit 22f61117. They made nine more finds, of which the fixes had caused eight. Tests of the fixes to joining, `install`, `estimate` and the marks, at 2cc118c1, made 13 more, and a test of the hook at cf1a624b made three. One more was in [a fix that was not merged](bugs/far-leader-reelected-keeps-office.md).
+
+Three more models tested commit 6c90e239: one kept [a record of clients' requests](#the-record-of-clients-requests), one followed the manual, and one gave the core passing faults. They made 3, 7 and 12 finds. One of those failed a real job.
+
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
 | Find | Entry |
@@ -25,6 +28,11 @@ Other models then tested the first fixes, at commit 22f61117. They made nine mor
 | A stalled planner | Stalls of 145 ms ended no lease. Those from 400 ms ended all within 188 ms |
 | A relay that repeats or alters frames | No lease grew longer |
 | One slow disk, catching up over 20 Mbit/s, and a silent host's return | Right |
+| 56 passing faults of an agent's directories, clock, name and address, at a start or while it ran | Each had a lease and a managed fetch within 6 s. A hung hook directory could not be set up |
+| 21 such faults of one or all controllers | Each had a leader and a lease within 18 s |
+| Differing topologies | Both ends logged it, and only the wrong entries were refused |
+| 39 rounds of 400,000 transfers and two faults, with relays, agents and controllers of 0.3.0 and 6c90e239 mixed | Each ended with the exact count |
+| Ten times five of an agent's limits, with the shipped heap | At most 272 MB was live, and no bystander's fetch failed |
 
 ### The connectors
 
@@ -36,6 +44,9 @@ Each was run once.
 - HDFS with tokens, encryption and appends.
 - With the hook only: Spark's service on Java 8 and 25, with attaching, SASL and AES; full shuffle disks; and duplicate and rewritten outputs.
 - A timeout of 6 s on an overloaded disk. Plain Spark failed 24 fetches, the hooked one none, and 19 after the agent's kill.
+- Attaching to loaded DataNodes and ShuffleHandlers of Hadoop 3.1 to 3.4.
+- Hive with Tez's asynchronous HTTP by itself, and with `max.connections`.
+- Broadcasts, sequential readers and HDFS scans beside a shuffle, and a reducers' host that was cut off for 115 s.
 
 ### The operator's tools
 
@@ -46,6 +57,16 @@ Each was run once.
 - Backup and restore of 204,000 runs.
 - `up` with two applications.
 - `verdict` on disks that were cached, sequential, seeking, or shared with writes.
+- From the archive, word for word, with a stand-in for systemd: installing, tables, backup and restore, replacing and adding replicas, a change of authority, and removal.
+- An upgrade from 0.3.0 and back under a Spark job, with all 88 of its answers right.
+- Directories of 32c34be. A lone replica's needs the `replica recover` that it names.
+- Nine of `doctor`'s fixes, as printed.
+
+### The record of clients' requests
+
+At 6c90e239, two joined hosts under three controllers each had Spark's service, a ShuffleHandler and a DataNode. The clients were Spark's, Tez's and HDFS's own classes, with Spark's and HDFS's retries off.
+Four runs had 6,649 requests for 24 GB, and 109 kills, pauses, cuts, hung disks and wiped replicas. The tester's own checker, which noticed five planted errors, found no wrong byte, failed fetch, lost transfer or stale epoch.
+Another 656 requests were refused inside Tez's client, by a mistake of the harness. The record had no marks, TLS, disk errors or killed servers.
 
 ## Corrupt blocks
 
@@ -67,6 +88,12 @@ None of these has been shown to be a bug, or ruled out.
 | Differing topologies keep the delay before a new connection at 400 to 800 ms | Read |
 | A feed's snapshot applies an old `gone` after a retry's news | Read |
 | A rack that rejoins may make the planner late | Read |
+| After a passing fault, a controller that was restarted again was not ready within 45 s | 5 of 21 times, four of them on an overloaded machine |
+| A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
+| With 150,000 shuffles on one host, a plan took 0.8 s and there was an election | Seen once |
+| An agent that starts as `localhost` joins again under that name | Seen once |
+| Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
+| A held connection gets no sign of life while its thread sends others' blocks that are not held | Read |
 
 After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
 
@@ -74,10 +101,10 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 
 | Part | Not tried |
 |---|---|
-| The core | Differing topologies, the limits of 8 and 48 MiB, exceptions in the planner, and memory at 2,400 hosts |
-| The connectors | Kerberos, Tez's asynchronous HTTP and `max.connections` in real jobs, broadcasts and other programs' reads, Spark's limit of 100 s, attaching to unknown versions, and Log4j 1 |
-| The operator's tools | The directories of 32c34be, the snapshots of 9b87c53a, mixed releases of relays and reporters, `up` with Hadoop, and Kubernetes with jobs |
-| The fixes | No record of clients' requests under load and faults was checked after the last fixes, and no second model has tested most of those after 2cc118c1. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
+| The core | The limits of 8 and 48 MiB, exceptions in the planner, faults of reporters, and memory at 2,400 hosts |
+| The connectors | Kerberos, and Log4j 1 |
+| The operator's tools | The snapshots of 32c34be and 9b87c53a, mixed releases of reporters, `install` beside a real NodeManager, `doctor`'s fixes for marks, expiry and Hadoop's timeouts, `up` with Hadoop, and Kubernetes with jobs |
+| The fixes | No record of clients' requests has been checked since 6c90e239. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 These earlier leads were not followed up:
 
