@@ -231,9 +231,6 @@ public final class ClusterPlanner implements Planner {
         }
         routing.links().advance(nowNanos);
         if (published == null || nowNanos - roundNanos >= roundIntervalNanos) {
-            if (published != null) {
-                output.roundBegins(roundIntervalNanos);
-            }
             roundNanos = nowNanos;
 
             routing.reconsider(nowNanos, pulse);

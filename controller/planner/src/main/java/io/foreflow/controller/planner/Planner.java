@@ -19,9 +19,6 @@ import io.foreflow.wire.Transfers;
 public interface Planner {
     /** Where decisions go that nobody has just asked for. */
     interface Output {
-        /** It begins to make a plan, as it does this often. */
-        default void roundBegins(long intervalNanos) {}
-
         /** Adds an item to the feed that all agents hear. One that joins needs only the last item with a plan. */
         void publish(Advice advice);
 
