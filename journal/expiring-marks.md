@@ -34,6 +34,16 @@ So the default is safe either way. The agent itself gets no right: `CAP_NET_ADMI
 
 The lab's forwarder stands for a host's kernel, so it obeys the same renewals. With that, the checker again holds every packet to 200 ms and to its epoch.
 
+## On the wire
+
+Four slow readers fetched from Spark's service over a link between two namespaces, with agent and server as an ordinary user, at a load of about 90. Each figure is from one run.
+
+| Paused | The last marked packet left after | With the hook of 0.3.0 |
+|---|---|---|
+| The controller | 106 ms | 74 ms |
+| The controller and the server | 103 ms | 89 ms |
+| Those and the agent | 72 ms | 103 ms |
+
 ## Cost
 
 An active agent wakes 25 more times a second, and sends two datagrams every 25 ms for each marked connection. Every packet that the host sends passes three rules. None of this was timed.
