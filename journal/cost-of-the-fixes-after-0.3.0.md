@@ -59,10 +59,31 @@ No clear cost shows, but these runs are too noisy to rule out one of a tenth. Wi
 The plain server, which no fix touches, moved as much: 15% and 17%. The first run of 06b4b48c was slow on both servers, and its vCPUs waited longest.
 Every command exited with 0, and no storm had a refusal or an election.
 
+## Leadership, relays and levelling
+
+    ./foreflow bench storm --reducers-per-s 480 --repeat 5 --fault kill --out out/storm
+
+| | 6c90e239 | ce4a5404 |
+|---|---|---|
+| The busiest link over the least possible | 1.032, 1.028, 1.031 | 1.010, 1.008, 1.012 |
+| The same, had transfers been hashed | 1.016, 1.018, 1.014 | 1.012, 1.017, 1.018 |
+| A reducer is placed, p50 in ms | 13.3, 14.8, 14.1 | 14.2, 14.5, 15.4 |
+| The same, p99, which includes the failover | 386, 325, 429 | 353, 405, 383 |
+| A storm's fetch is placed and acknowledged, p50 in ms | 44, **102**, 49 | 50, 46, 44 |
+| The same, p99 | 441, 434, 487 | 436, 443, **548** |
+| All have fallen back after the kill, in ms | 148, 161, 151 | 162, 151, 156 |
+| All is placed again, in ms | 429, 366, 472 | 387, 442, 427 |
+| Lapses, of which the kill explains 2,464 | 2,706, 2,470, 2,511 | 2,563, 3,067, **3,232** |
+| The load generator's longest lag in ms | 53, 52, 95 | 48, 86, 78 |
+| The leader's busy cores | 2.27, 2.32, 2.34 | 2.50, 2.46, 2.53 |
+| The vCPUs waited for the host, in s | 4.6, 1.5, 3.8 | 5.3, 4.0, 57.7 |
+
+The leader uses 8% more processor time, in every run. Two runs of three had several hundred more lapses. Each run had one election, and no failed check.
+
 ## Not measured
 
 - Anything after 06b4b48c. That includes 2d622c2f, which changes how cached table reads wait, and cf1a624b, which changes how the agent meters fetches.
 - The night with tables, and simulated nights of 240 hosts or more.
 - Real Spark, MapReduce or Tez jobs, the demo included.
 - Fetches that wait for a real disk, kernel routers, and separate machines.
-- Failovers, joining, and storms on 10,000 hosts.
+- Joining, and storms on 10,000 hosts.

@@ -11,7 +11,7 @@ Having each host deal by bytes for each destination was considered, and not buil
 ## What was done
 
 The leader knows the bytes on every link, and could already send a path for a single transfer. `Levelling` picks transfers in proportion to the square of their size, about one in 64. It sends a path only if the dealt one would leave a link over 0.5% above its rack's mean.
-[The figures](../docs/performance/storm.md#balance) are better than those of the earlier design, with a message for 0.6% of the transfers.
+[The figures](../docs/performance/storm.md#balance) are as good as those of the earlier design, with a message for 0.6% of the transfers.
 
 Both sides drop these choices when a plan has weights, so no message has to take one back when a link fails. Links are not levelled while any is weak. An agent of 0.3.0 ignores the choices.
 
