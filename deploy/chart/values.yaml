@@ -2,6 +2,7 @@
 image: ""
 
 # Where Spark's pods run. In each, the chart makes a Service that lists the executors' addresses.
+# An application in any other is then known as ID@NAMESPACE.
 sparkNamespaces: []
 
 apiServer: https://kubernetes.default.svc
@@ -11,6 +12,7 @@ tokenDays: 365
 
 # A Secret with the files that `foreflow init` writes, in place of the chart's own. Give one if the chart is rendered with no
 # access to the cluster, as by `helm template` or Argo CD, which would otherwise make a new authority each time.
+# tokenDays does not apply to it, and the token from `init` lasts 7 days. Make its token.pem with `foreflow token --days 365`.
 existingSecret: ""
 
 agent:

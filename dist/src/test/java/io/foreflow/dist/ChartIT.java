@@ -113,7 +113,9 @@ class ChartIT {
         try (PodAddresses addresses = new PodAddresses();
                 PodAddresses refused = new PodAddresses()) {
             addresses.follow(cluster.as("ff-agent"));
-            await().untilAsserted(() -> assertThat(addresses.nodeOf(early)).contains("n1"));
+            await().untilAsserted(() -> assertThat(addresses.nodeOf(early))
+                    .as("%s; %s", addresses.problem(), cluster.run("tail manager.log"))
+                    .contains("n1"));
 
             runPod("late", "spark-role=executor", "n2", late.getHostAddress());
             cluster.run("kubectl delete pod early --namespace jobs --force");

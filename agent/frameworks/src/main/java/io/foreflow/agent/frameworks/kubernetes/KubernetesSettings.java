@@ -15,9 +15,15 @@ public record KubernetesSettings(
         Path pods,
 
         @Setting("The API server, which says on which node each executor's address is.")
-        Optional<ApiServer> api) {
+        Optional<ApiServer> api,
+
+        @Setting(
+                value =
+                        "If any are listed, an application in another namespace is known as ID@NAMESPACE, so it cannot take an id of theirs.",
+                byDefault = "[]")
+        List<String> namespaces) {
 
     public Pods layout() {
-        return new Pods(pods.toAbsolutePath(), List.of());
+        return new Pods(pods.toAbsolutePath(), List.of(), namespaces);
     }
 }

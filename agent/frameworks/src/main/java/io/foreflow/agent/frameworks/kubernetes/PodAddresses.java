@@ -7,6 +7,7 @@ import io.foreflow.common.Json;
 import io.foreflow.common.kubernetes.ApiServer;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLConnection;
@@ -35,8 +36,8 @@ public final class PodAddresses implements AutoCloseable {
     /** Nodes, by slice and address. */
     private volatile Map<String, Map<String, String>> slices = Map.of();
 
-    /** The last watch's, which serve until this one has caught up. */
-    private volatile Map<String, Map<String, String>> earlier = Map.of();
+    /** The last watch's, each of which serves until this one has told of it. */
+    private volatile Map<String, Map<String, String>> earlier = new ConcurrentHashMap<>();
 
     private volatile Optional<String> problem = Optional.empty();
 
@@ -72,13 +73,19 @@ public final class PodAddresses implements AutoCloseable {
         connection.setConnectTimeout(1000 * PATIENCE_SECONDS);
         connection.setReadTimeout(1000 * (WATCH_SECONDS + PATIENCE_SECONDS));
         try (var stream = connection.getInputStream()) {
-            problem = Optional.empty();
-            earlier = slices;
-            slices = new ConcurrentHashMap<>();
-            MappingIterator<JsonNode> events =
-                    Json.MAPPER.readerFor(JsonNode.class).readValues(stream);
-            events.forEachRemaining(this::apply);
+            read(stream);
         }
+    }
+
+    /** Takes one watch's events, until they end. */
+    void read(InputStream stream) throws IOException {
+        problem = Optional.empty();
+        if (!slices.isEmpty()) {
+            earlier = slices;
+        }
+        slices = new ConcurrentHashMap<>();
+        MappingIterator<JsonNode> events = Json.MAPPER.readerFor(JsonNode.class).readValues(stream);
+        events.forEachRemaining(this::apply);
     }
 
     private void apply(JsonNode event) {
@@ -90,7 +97,9 @@ public final class PodAddresses implements AutoCloseable {
                 .forEach(pod -> nodes.put(
                         pod.at("/addresses/0").asText(), pod.path("nodeName").asText()));
         boolean deleted = event.path("type").asText().equals("DELETED");
-        slices.compute(event.at("/object/metadata/uid").asText(), (slice, old) -> deleted ? null : nodes);
+        String slice = event.at("/object/metadata/uid").asText();
+        slices.compute(slice, (same, old) -> deleted ? null : nodes);
+        earlier.remove(slice);
     }
 
     @Override

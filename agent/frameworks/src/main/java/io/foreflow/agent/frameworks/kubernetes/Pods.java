@@ -20,8 +20,9 @@ import java.util.stream.Stream;
  *
  * @param root holds a directory for each pod, under its UID
  * @param logs each holds a directory for each pod, which is named {@code NAMESPACE_NAME_UID}
+ * @param namespaces those that may have an id to themselves, or none for all
  */
-public record Pods(Path root, List<Path> logs) implements Layout {
+public record Pods(Path root, List<Path> logs, List<String> namespaces) implements Layout {
     private static final String EMPTY_DIRS = "volumes/kubernetes.io~empty-dir";
     private static final String HOOK_DIRECTORY = EMPTY_DIRS + "/foreflow";
 
@@ -29,7 +30,7 @@ public record Pods(Path root, List<Path> logs) implements Layout {
     private record Claim(Path pod, String id, FileTime made) {}
 
     public Pods loggingTo(List<Path> directories) {
-        return new Pods(root, directories);
+        return new Pods(root, directories, namespaces);
     }
 
     /** Where each pod's hook would be. It reads a disk. */
@@ -102,20 +103,28 @@ public record Pods(Path root, List<Path> logs) implements Layout {
     }
 
     /**
-     * A pod can claim any id, but cannot choose its namespace. An id belongs to the namespace that claimed it first, and a
+     * A pod can claim any id, but cannot choose its namespace. An id belongs to the first of {@link #namespaces} to claim it, and a
      * pod of any other is kept apart under a name of its own.
      */
     private String nameOf(Claim claim) {
+        if (isOutsider(claim)) {
+            return qualified(claim);
+        }
         Claim first = Directories.in(root).stream()
                 .flatMap(pod -> claimOf(pod).stream())
-                .filter(other -> other.id.equals(claim.id))
+                .filter(other -> other.id.equals(claim.id) && !isOutsider(other))
                 .min(Comparator.comparing(Claim::made))
                 .orElse(claim);
-        long namespaces = Stream.of(claim, first)
+        long claimants = Stream.of(claim, first)
                 .flatMap(each -> namespaceOf(each).stream())
                 .distinct()
                 .count();
-        return namespaces > 1 || claim.id.contains("@") ? qualified(claim) : claim.id;
+        return claimants > 1 || claim.id.contains("@") ? qualified(claim) : claim.id;
+    }
+
+    private boolean isOutsider(Claim claim) {
+        return !namespaces.isEmpty()
+                && namespaceOf(claim).filter(its -> !namespaces.contains(its)).isPresent();
     }
 
     private String qualified(Claim claim) {

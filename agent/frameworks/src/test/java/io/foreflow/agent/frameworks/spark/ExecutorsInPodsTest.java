@@ -72,7 +72,8 @@ class ExecutorsInPodsTest implements Observer {
                         Framework.SPARK,
                         List.of(node.resolve("pods"), node.resolve("disk")),
                         List.of(Files.createDirectory(node.resolve("logs"))),
-                        Optional.of(new KubernetesSettings(node.resolve("pods"), Optional.empty()))),
+                        Optional.of(new KubernetesSettings(
+                                node.resolve("pods"), Optional.empty(), List.of("jobs", "others")))),
                 loop,
                 this);
     }
@@ -110,6 +111,18 @@ class ExecutorsInPodsTest implements Observer {
         assertThat(outputs)
                 .extracting(output -> output.shuffle().name())
                 .containsExactly("spark-1/0", "spark-1@others/0");
+    }
+
+    @Test
+    void aPodOutsideSparksNamespacesCannotHaveAnIdThoughItComesFirst() throws Exception {
+        Path theirs = executorIn("unlisted", "b");
+        assertThat(fetchThroughHookOf("b")).containsExactly(theirs);
+        Path own = executorIn("jobs", "a");
+
+        assertThat(fetch("spark-1")).containsExactly(own);
+        assertThat(outputs)
+                .extracting(output -> output.shuffle().name())
+                .containsExactly("spark-1@unlisted/0", "spark-1/0");
     }
 
     @Test
