@@ -30,8 +30,7 @@ Giving back the voiding would have locked out every sound host that had joined b
 
 ## An agent that restarts while the controllers are away
 
-Its copy of the roster now has the leader's term, so it can show a loss after a restart. With a topology file an agent keeps no such copy. It has no acknowledged transfer after a restart,
-and its shut-outs are in `authority.pem`, so only the alert is missed, and only if every node has restarted.
+Its copy of the roster now has the leader's term, so it can show a loss after a restart. With a topology file it keeps no such copy, and goes by [a bookmark](bugs/restarted-agent-shows-no-loss.md).
 
 ## A node whose files have all gone back
 
@@ -56,5 +55,5 @@ An old agent heeded a new shut-out, and no loss was reported.
 - **A ledger's count that differs from the files near 125,000 blocks** repeats, and is no loss. With 124,000 live, a second job wrote 10,000, of which 1,000 were announced. The count stayed at 1,000 once the first job was deleted, and
   only 125,000 had ever been acknowledged. Four reducers then added their 36 missing blocks, as [the protocol says](../docs/internals/protocol.md). Nine rounds without such an overlap, three with a leader killed or paused, matched the files exactly.
 - **A paused agent that accepted a frame 2 s after an election** had decided before its pause, and written its history after it. Since 480a0197 the history has the time of the decision, which `ReceiverTest` checks. The run was not repeated.
-- **[A pod that claims another application's id first](bugs/pod-claims-anothers-id.md)** stays open, and nothing was built. On a node, the only thing that a pod cannot choose is its namespace, and nothing there ties an id to one.
+- **[A pod that claims another application's id first](bugs/pod-claims-anothers-id.md)** stays open among Spark's own namespaces. On a node, the only thing that a pod cannot choose is its namespace, and nothing there ties an id to one.
   Naming every application `ID@NAMESPACE` would end it, but job lists, rules and trials would then all have to use that name.

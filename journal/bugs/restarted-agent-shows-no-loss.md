@@ -1,11 +1,13 @@
-# With a topology file, a restarted agent cannot show a loss
+# Agents that had restarted could not show that the ledger went back
 
-**Found by** the model that mended joining, by reasoning.
+**Found by** a model that audited failover.
 
-**How it showed.** If the controllers' disks are lost and every agent has restarted, no alert says that the ledger went back.
+**How it showed.** With a topology file, no alert fired if every agent had restarted since the controllers' disks were lost.
 
-**Cause.** Such an agent [keeps the leader's term only in memory](../trust-without-clocks.md#an-agent-that-restarts-while-the-controllers-are-away).
+**Cause.** An agent knew only in memory how far the log had got.
 
-**Fix.** None. It is open.
+**Fix.** It saves that position as `bookmark` in its `state`, and its next process names it in its first join. Saving the term was rejected, since an emptied cluster soon reaches the same one.
 
-**Test.** `ControllerTest.anAgentThatHasRestartedMeanwhileShowsTheLoss` is expected to fail.
+**Cost.** One small write for each election and clean stop, and one every 10 s while the log grows. A host that was off during a loss raises the alert again on its return, as one that was cut off does.
+
+**Test.** `GoneBackIT.anAgentThatWasKilledMeanwhileShowsTheLossAndAnOrdinaryRestartShowsNone` and `ControllerTest.anAgentThatHasRestartedMeanwhileShowsTheLoss`.

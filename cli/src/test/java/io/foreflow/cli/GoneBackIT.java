@@ -25,6 +25,7 @@ import io.foreflow.wire.Assignments;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,7 +40,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Three controller processes lose every disk. The agents' ends of the protocol run in this JVM, each on its own thread. */
+/** Three controller processes lose every disk. Where a test needs transfers, the agents' ends of the protocol run in this JVM. */
 class GoneBackIT {
     private static final Topology TOPOLOGY =
             Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 4000);
@@ -100,6 +101,43 @@ class GoneBackIT {
         assertThat(after.path("live_transfers").asInt()).isEqualTo(2 * TRANSFERS);
         assertThat(after.path("ledger_went_back").asLong()).isGreaterThanOrEqualTo(struckSeconds);
         assertThat(agents).allMatch(agent -> agent.status().transfers().announcedAgain() == TRANSFERS);
+    }
+
+    @Test
+    void anAgentThatWasKilledMeanwhileShowsTheLossAndAnOrdinaryRestartShowsNone() throws IOException {
+        startControllers();
+        Path state = sandbox.directory("state");
+        Map<String, Object> settings = Map.of(
+                "topology", sandbox.directory("settings").resolve("topology.yaml"),
+                "host", 0,
+                "controllers", listens,
+                "state", state,
+                "status", sandbox.address(),
+                "hook", sandbox.directory("hook"),
+                "framework", Map.of("disks", List.of(sandbox.directory("disk")), "logs", List.of()));
+        Child agent = sandbox.start(
+                "agent0", Node.Kind.AGENT.jvm(SettingsWriter.write(state.resolve("agent.yaml"), settings)));
+        await().atMost(PATIENCE).failFast(() -> !agent.isAlive()).until(() -> Files.exists(state.resolve("bookmark")));
+
+        for (boolean losesDisks : List.of(false, true)) {
+            agent.kill();
+            Child.killAll(controllers);
+            for (int id = 0; id < 3 && losesDisks; id++) {
+                FileTrees.delete(directoryOf(id));
+            }
+            controllers.forEach(Child::restart);
+            agent.restart();
+
+            JsonNode leader = await().atMost(PATIENCE)
+                    .ignoreExceptions()
+                    .until(
+                            () -> askAll().filter(status ->
+                                            status.path("agents_leased").asInt() == 1)
+                                    .findFirst()
+                                    .orElseThrow(),
+                            any -> true);
+            assertThat(leader.path("ledger_went_back").asLong() > 0).isEqualTo(losesDisks);
+        }
     }
 
     private static boolean holds(JsonNode status, int transfers) {

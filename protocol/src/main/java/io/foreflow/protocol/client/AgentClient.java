@@ -115,6 +115,16 @@ public final class AgentClient implements Reports, AutoCloseable {
                 connections.isRelayed(receiver().status().controller()));
     }
 
+    /** See {@link AgentReceiver#committed}. */
+    public long committed() {
+        return receiver().committed();
+    }
+
+    /** Call it in the same turn of the loop as {@link #start}. */
+    public void recallCommitted(long position) {
+        receiver().recallCommitted(position);
+    }
+
     /** See {@link Receiver#leave}. Unlike other methods, it may call back. */
     public void leave() {
         receiver().leave(System.nanoTime());

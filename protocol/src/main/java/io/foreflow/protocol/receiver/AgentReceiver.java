@@ -216,6 +216,16 @@ public final class AgentReceiver extends Receiver implements Reports {
                 acknowledged, acknowledgedEnd, backlog.transfers().size(), backlog.dropped(), refusals, announcedAgain);
     }
 
+    /** The log's last position that it knows to be committed, or 0. */
+    public long committed() {
+        return committed;
+    }
+
+    /** Call it before the first join, with what an earlier process knew. */
+    public void recallCommitted(long position) {
+        committed = position;
+    }
+
     @Override
     Join.Builder witness() {
         return Join.newBuilder().setAcknowledgedEnd(acknowledgedEnd).setCommitted(committed);

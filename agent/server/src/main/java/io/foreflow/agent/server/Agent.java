@@ -78,6 +78,7 @@ final class Agent {
     private final StatusServer statusServer = new StatusServer();
     private final AgentConfig config;
     private final Optional<StateDirectory> state;
+    private final Optional<Bookmark> bookmark;
     private final FrameworkSettings framework;
     private final Network network;
     private final History history;
@@ -117,6 +118,7 @@ final class Agent {
         // Java reads its network settings at their first use, which would otherwise be on the loop.
         ProxySelector.getDefault();
         this.state = config.state().map(StateDirectory::new);
+        this.bookmark = state.map(present -> new Bookmark(present, stateDisk));
         this.framework = config.findFramework();
         this.network = Network.of(config.tls(), new NodeId(NodeId.Role.AGENT, config.host()), config.state());
         this.history = HistoryFiles.openWithoutWaiting(
@@ -219,6 +221,7 @@ final class Agent {
     void stop() {
         loop.execute(() -> {
             control.leave();
+            bookmark.ifPresent(present -> present.save(control.committed()));
             stopped.complete(null);
         });
         archived.exceptionally(failure -> null)
@@ -236,6 +239,10 @@ final class Agent {
         archive.load(loop, timers.nanoTime());
         timers.every(ARCHIVE_NANOS, () -> archive.saveIfIdle(timers.nanoTime()));
         control.start(new Leases());
+        bookmark.ifPresent(present -> {
+            control.recallCommitted(present.saved());
+            timers.every(Bookmark.LOOK_NANOS, () -> present.saveIfDue(control.committed(), term, timers.nanoTime()));
+        });
         session.start(hooks::tick);
         session.meter().bindTo(statusServer.metrics());
         session.guard().bindTo(statusServer.metrics());

@@ -40,7 +40,9 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
 
     /** A copy of the roster is often a little behind the leader's, so only a file is compared with the controllers'. */
     TopologySummary summarise(Topology topology) {
-        return enrolment.isPresent() ? TopologySummary.getDefaultInstance() : ControllerAccess.summarise(topology);
+        return enrolment.isPresent()
+                ? TopologySummary.newBuilder().setOfRoster(true).build()
+                : ControllerAccess.summarise(topology);
     }
 
     /** Call it before the agent opens a port. The listener is called on a thread of its own. */

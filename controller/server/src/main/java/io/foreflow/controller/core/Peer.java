@@ -181,6 +181,10 @@ public final class Peer {
             topologyChanged(nowNanos);
         }
         topology = hello.getTopology();
+        if (!shard.topologyCheck().lists(node)) {
+            sendStanding();
+            return;
+        }
         if (++greetings >= GREETINGS_THAT_PROVE_HEARING && node.role() == NodeId.Role.AGENT) {
             shard.watchdog.reached.mark(node.index(), nowNanos);
             if (hello.getAnsweredSlowly()) {
@@ -225,7 +229,11 @@ public final class Peer {
     private void route(NodeId from, ToController message, long nowNanos) throws BadMessageException {
         Term term = shard.term();
         // A receiver's session ids ascend, so a repeat of a first message cannot reopen a session that has ended.
-        if (message.getSession() > lastSessionId && term != null && message.getIndex() == 0 && message.hasNonce()) {
+        if (message.getSession() > lastSessionId
+                && term != null
+                && message.getIndex() == 0
+                && message.hasNonce()
+                && shard.topologyCheck().lists(from)) {
             endSession();
             lastSessionId = message.getSession();
             session = new Session(message.getSession(), from, term, this, new Subscriber(connection));

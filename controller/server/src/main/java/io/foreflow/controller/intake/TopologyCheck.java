@@ -24,8 +24,16 @@ public final class TopologyCheck {
         this.own = ControllerAccess.summarise(topology);
     }
 
+    /** No other node may have a session. */
+    public boolean lists(NodeId node) {
+        return receivers.contains(node);
+    }
+
     public Optional<Objection> judge(NodeId node, TopologySummary its) {
-        if (!receivers.contains(node)) {
+        // This controller may not yet have read of the agent's joining in its log.
+        if (its.getOfRoster() && node.role() == NodeId.Role.AGENT) {
+            return Optional.empty();
+        } else if (!lists(node)) {
             return Optional.of(new Objection(node + " is no agent or switch of the controller's topology", true));
         }
         if (its.getHosts() == 0) {

@@ -14,6 +14,7 @@ import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.wire.Hello;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
 import io.foreflow.wire.Transfers;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -24,7 +25,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControllerTest {
     private final AtomicBoolean breakPlanner = new AtomicBoolean();
@@ -512,7 +512,6 @@ class ControllerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "with a topology file, an agent stores no term", withExceptions = AssertionError.class)
     void anAgentThatHasRestartedMeanwhileShowsTheLoss() throws IOException {
         byte[] old = snapshot();
         agent.announce(0, 3);
@@ -523,10 +522,23 @@ class ControllerTest {
         Rig restored = new Rig(Fixtures::planner, 10);
         restored.controller.restore(new ByteArrayInputStream(old));
         restored.controller.startLeading(2);
-        restored.start(0);
+        restored.start(0).receiver.recallCommitted(agent.receiver.committed());
         restored.pass(2000);
 
         assertThat(restored.controller.ledger().loss().atSeconds()).isPositive();
+    }
+
+    /** So it is for every host that has joined by itself, while a restarted controller reads its log. */
+    @Test
+    void anAgentWithNoTopologyFileThatIsNotListedYetKeepsItsConnectionButGetsNoSession() {
+        Rig.Agent unlisted = rig.start(
+                Fixtures.TOPOLOGY.hosts().size(),
+                TopologySummary.newBuilder().setOfRoster(true).build());
+        rig.pass(2000);
+
+        assertThat(unlisted.objection).isEmpty();
+        assertThat(unlisted.receiver.status().term()).isZero();
+        assertThat(agent.isPlacing()).isTrue();
     }
 
     private byte[] snapshot() throws IOException {
