@@ -8,6 +8,9 @@
 
 **Fix.** Each shut-out stays in the roster with its keys. `--let-in` lifts it only for the name. See [the decision](../trust-without-clocks.md).
 
-**Cost.** About 60 bytes of the roster for each shut-out. A key that 0.3.0 had already let in is unknown.
+A let-in under 0.3.0 erased the key. An agent tries its old certificate before a token, so the leader bars the key then, if the name has no other yet. A key that comes only with a good token, or that has joined again already, cannot be told from a new one.
+The log's earlier entries would tell, but a snapshot drops them.
 
-**Test.** `WhoMayJoinTest.aShutOutHostJoinsUnderNoOtherOfItsNamesAndItsKeyIsNeverLetIn`.
+**Cost.** About 60 bytes of the roster for each shut-out.
+
+**Test.** `WhoMayJoinTest.aShutOutHostJoinsUnderNoOtherOfItsNamesAndItsKeyIsNeverLetIn` and `RosterRulesTest.aKeyThatTheLastReleaseShutOutAndForgotIsBarredOnceItsCertificateIsShown`. `soIsOneThatComesOnlyWithANewToken` is expected to fail.

@@ -32,8 +32,7 @@ public record NodeKey(PublicKey publicKey, PrivateKey privateKey) {
     /** Makes the file if it is missing. */
     public static NodeKey in(Path file) throws IOException {
         if (Files.notExists(file)) {
-            NodeKey key = create();
-            DurableFile.write(file, key.privatePem() + Pem.block("PUBLIC KEY", key.publicKey.getEncoded()));
+            create().writeTo(file);
         }
         Pem pem = Pem.read(file);
         return new NodeKey(pem.publicKey(), pem.key());
@@ -57,6 +56,10 @@ public record NodeKey(PublicKey publicKey, PrivateKey privateKey) {
         } catch (GeneralSecurityException e) {
             return Optional.empty();
         }
+    }
+
+    public void writeTo(Path file) throws IOException {
+        DurableFile.write(file, privatePem() + Pem.block("PUBLIC KEY", publicKey.getEncoded()));
     }
 
     public byte[] sign(byte[] message) {

@@ -59,6 +59,12 @@ public final class Enrolment {
     /** A restart would forget whatever has not been saved. */
     private volatile Runnable onceSaved = () -> {};
 
+    /** The newest pair in use that has the key which this process began with. */
+    private volatile Optional<Certificates> joinedAs = Optional.empty();
+
+    /** The saving thread's. It outlasts a save that fails between two files. */
+    private boolean owesPair;
+
     private volatile Optional<String> rivalry = Optional.empty();
 
     /** The certificate in whose place the newest copy's is shown, until the node has read that from its file. */
@@ -128,6 +134,9 @@ public final class Enrolment {
                 .orElse("");
         Chores.Step step = () -> {
             Certificates own = network.certificates().orElseThrow();
+            if (joinedAs.map(first -> first.key().equals(own.key())).orElse(true)) {
+                joinedAs = Optional.of(own);
+            }
             looking.send();
             try {
                 ask(own, guide.getAsInt() < 0);
@@ -252,9 +261,33 @@ public final class Enrolment {
         whereabouts.look(files.name(), newest.roster());
     }
 
-    private void saveNewest() {
+    /**
+     * A disk that is mounted after the host has joined hides its files, and may show an earlier key. The roster's key must outlast
+     * that, since no other can have the name while it serves.
+     */
+    private void keepListedKey(Copy copy, Certificates pair) throws IOException {
+        NodeKey key = keyOf(pair);
+        owesPair = copy.roster().objectionTo(pair.own()).isEmpty() && (owesPair || files.hasLost(key));
+        if (owesPair) {
+            String certificate = copy.certificate().isEmpty() ? pair.ownPem() : copy.certificate();
+            key.writeTo(files.tls().key());
+            files.save(new Copy(copy.roster(), copy.term(), copy.seal(), certificate));
+            owesPair = false;
+            LOG.warn(
+                    "{} had lost this host's key, as when a disk is mounted late, and has it again", files.directory());
+        }
+    }
+
+    private static NodeKey keyOf(Certificates pair) {
+        return new NodeKey(pair.own().getPublicKey(), pair.key());
+    }
+
+    private void saveNewest() throws IOException {
         Runnable then = onceSaved;
         Copy copy = newest;
+        if (joinedAs.isPresent()) {
+            keepListedKey(copy, joinedAs.orElseThrow());
+        }
         if (!copy.equals(saved)) {
             files.save(copy);
             saved = copy;
@@ -268,7 +301,7 @@ public final class Enrolment {
             return client.ask(own, RosterQuestion.newBuilder().setClaim(claim));
         } catch (IOException asMember) {
             try {
-                return askAsNewcomer(claim, new NodeKey(own.own().getPublicKey(), own.key()), own.ownPem());
+                return askAsNewcomer(claim, keyOf(own), own.ownPem());
             } catch (IOException | BadInputException asNewcomer) {
                 throw asMember;
             }

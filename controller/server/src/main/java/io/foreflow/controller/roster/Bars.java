@@ -34,6 +34,18 @@ final class Bars {
         return known.getBarsCount() == 0 ? charter : merge(charter, known.build());
     }
 
+    /** Adds a shut-out of this key whose name has been let in already. */
+    static Charter addLifted(Charter charter, String name, ByteString key) {
+        return merge(
+                charter,
+                Charter.newBuilder()
+                        .addBars(Bar.newBuilder()
+                                .setName(name)
+                                .addKeyDigests(key)
+                                .setLifted(true))
+                        .build());
+    }
+
     /** Whether a standing shut-out has this host's name, and its key if it has one. */
     static boolean cover(Charter charter, Member member) {
         ByteString key = member.getKeyDigest();

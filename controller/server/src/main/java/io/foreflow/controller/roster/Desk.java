@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -36,6 +37,8 @@ import org.slf4j.LoggerFactory;
 /** A leader's side of joining: it enrols hosts, obeys operators, and retires the hosts that have vanished. One thread owns it. */
 final class Desk {
     private static final int MISSED_QUESTIONS_MIN = 3;
+
+    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The elections that a node's session may have seen since its last answer about the roster. */
     private static final long UNHEARD_TERMS_MAX = 100;
@@ -54,7 +57,11 @@ final class Desk {
 
     private final Map<String, Long> heardNanosByName = new HashMap<>();
     private long term;
-    private long termStartNanos;
+
+    /** Since when it has been able to hear every host. */
+    private long listeningNanos;
+
+    private long keptUpNanos;
     private long lossTerm;
     private long summedVersion = -1;
     private int checksum;
@@ -115,7 +122,7 @@ final class Desk {
         return answer.build();
     }
 
-    /** Call it every few seconds. */
+    /** Call it every two seconds. */
     void keepUp() throws IOException {
         try {
             if (takeOffice()) {
@@ -132,7 +139,7 @@ final class Desk {
         long leading = replica.term();
         if (leading != 0 && leading != term) {
             term = leading;
-            termStartNanos = clockNanos.getAsLong();
+            listeningNanos = clockNanos.getAsLong();
             heardNanosByName.clear();
             commit(rules().reconcile());
             updateCharter();
@@ -243,7 +250,7 @@ final class Desk {
         long latelyNanos = nowNanos - MISSED_QUESTIONS_MIN * period().toNanos();
         boolean isRival = contested
                 .filter(own -> !own.getAddress().equals(claim.getAddress())
-                        && heardNanosByName.getOrDefault(own.getName(), termStartNanos) - latelyNanos > 0)
+                        && heardNanosByName.getOrDefault(own.getName(), listeningNanos) - latelyNanos > 0)
                 .isPresent();
         Claim.Builder believed = claim.toBuilder();
         contested.ifPresent(own -> believed.setRackName(own.getRackName()));
@@ -277,10 +284,15 @@ final class Desk {
     }
 
     private void retireAfter(Duration silence) {
-        long fromNanos =
-                clockNanos.getAsLong() - Math.max(silence.toNanos(), MISSED_QUESTIONS_MIN * period().toNanos());
+        long nowNanos = clockNanos.getAsLong();
+        // Its own pause is no host's silence.
+        if (nowNanos - keptUpNanos > PAUSE_NANOS) {
+            listeningNanos = nowNanos;
+        }
+        keptUpNanos = nowNanos;
+        long fromNanos = nowNanos - Math.max(silence.toNanos(), MISSED_QUESTIONS_MIN * period().toNanos());
         heardNanosByName.values().removeIf(heardNanos -> heardNanos - fromNanos < 0);
-        if (termStartNanos - fromNanos < 0) {
+        if (listeningNanos - fromNanos < 0) {
             commit(rules().retire(replica.roster().members().stream()
                     .filter(member -> !heardNanosByName.containsKey(member.getName()))));
         }

@@ -36,6 +36,9 @@ public final class Registrar implements AutoCloseable {
 
     private final ScheduledExecutorService thread = Chores.thread("registrar");
 
+    /** Apart, so that a disk that hangs holds up no host and no shut-out. */
+    private final ScheduledExecutorService diskThread = Chores.thread("registrar-disk");
+
     /** Apart from the sessions' handshakes, which are more urgent after a failover. */
     private final Handshakes handshakes =
             new Handshakes(1 + Runtime.getRuntime().availableProcessors() / 8);
@@ -53,7 +56,7 @@ public final class Registrar implements AutoCloseable {
     /** Written under this. */
     private volatile long heededVersion = -1;
 
-    /** The thread's. */
+    /** The disk thread's. */
     private int savedCount;
 
     /** @param tls this replica's certificate, unless it signs its own */
@@ -93,8 +96,9 @@ public final class Registrar implements AutoCloseable {
         if (network.certificates().isPresent()) {
             Chores.repeat(thread, 0, FOLLOW_MILLIS, "Following the roster", () -> follow(replica, changed));
             Chores.repeat(thread, 0, UPKEEP_MILLIS, "Keeping the roster", opened::keepUp);
+            Chores.repeat(diskThread, 0, FOLLOW_MILLIS, "Saving the count of hosts", () -> saveCount(replica.roster()));
             signing.ifPresent(present -> Chores.repeat(
-                    thread, 0, UPKEEP_MILLIS, "Renewing this controller's certificate", present::refresh));
+                    diskThread, 0, UPKEEP_MILLIS, "Renewing this controller's certificate", present::refresh));
         }
     }
 
@@ -134,6 +138,7 @@ public final class Registrar implements AutoCloseable {
     @Override
     public void close() {
         thread.shutdownNow();
+        diskThread.shutdownNow();
         handshakes.close();
     }
 
@@ -148,7 +153,7 @@ public final class Registrar implements AutoCloseable {
                 Roster.RULE_CAPACITY);
     }
 
-    private void follow(RosterReplica replica, Consumer<Topology> changed) throws IOException {
+    private void follow(RosterReplica replica, Consumer<Topology> changed) {
         boolean knows = heededVersion >= 0 || replica.isCaughtUpFollower();
         Roster roster = heededVersion < 0 ? replica.newestRoster() : replica.roster();
         if (!knows) {
@@ -156,7 +161,10 @@ public final class Registrar implements AutoCloseable {
             return;
         }
         passOn(roster, changed);
-        if (roster.members().size() != savedCount) {
+    }
+
+    private void saveCount(Roster roster) throws IOException {
+        if (heededVersion >= 0 && roster.members().size() != savedCount) {
             savedCount = roster.members().size();
             Files.writeString(countFile, Integer.toString(savedCount));
         }

@@ -226,16 +226,31 @@ record RosterRules(Roster roster, Instant now) {
                 "this host's key was shut out; delete host-" + name + ".key from its 'state', and restart its agent");
     }
 
-    /** Bars the key of a host that was shut out while it was not listed, now that its certificate shows it. */
+    /** Bars the key of a host that was shut out with no note of that key, now that its certificate shows it. */
     RosterChange recognise(String name, X509Certificate credential) {
-        if (Certificates.nodeOf(credential).isEmpty() || !roster.barsName(name) || !isFor(credential, name)) {
+        boolean mayBeLetIn = roster.numberedBy(credential)
+                .filter(entry -> wasLetInByLastRelease(entry, name))
+                .isPresent();
+        if (Certificates.nodeOf(credential).isEmpty()
+                || !(mayBeLetIn || roster.barsName(name))
+                || !isFor(credential, name)) {
             return change(List.of());
         }
-        return restore(Bars.addKey(
-                roster.charter(),
-                name,
-                Roster.digestOf(credential.getPublicKey()),
-                Token.voidingsOutlasted(credential)));
+        ByteString key = Roster.digestOf(credential.getPublicKey());
+        long outlasted = Token.voidingsOutlasted(credential);
+        Charter charter = roster.charter();
+        boolean wasLetIn = mayBeLetIn && outlasted < charter.getVoiding() && !roster.barsKey(key);
+        return restore(wasLetIn ? Bars.addLifted(charter, name, key) : Bars.addKey(charter, name, key, outlasted));
+    }
+
+    /** 0.3.0 does not note what a host joined with, and leaves a name with no key only by a let-in. */
+    private boolean wasLetInByLastRelease(Member entry, String name) {
+        return entry.getKeyDigest().isEmpty()
+                && entry.getName().equals(name)
+                && entry.getVoidFrom() == 0
+                && entry.getSiteKeyDigest().isEmpty()
+                && listedAs(name).stream()
+                        .allMatch(other -> other.getKeyDigest().isEmpty());
     }
 
     /** A host's own certificate does for one that the roster has forgotten, for as long as a token of its age would. */

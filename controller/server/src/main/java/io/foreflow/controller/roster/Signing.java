@@ -25,12 +25,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A controller's use of the authority's key. One thread owns it. */
+/** A controller's use of the authority's key. Only {@link #refresh} uses a disk, and may do so on a thread of its own. */
 final class Signing {
     private final RosterSettings settings;
     private final ReplicaConfig replica;
     private final NodeId self;
-    private Signer signer;
+    private volatile Signer signer;
 
     /** Leaves this replica with a certificate. */
     Signing(RosterSettings settings, ReplicaConfig replica) throws IOException {

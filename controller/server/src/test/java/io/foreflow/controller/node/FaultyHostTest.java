@@ -4,11 +4,13 @@ import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.tls.Certificates;
 import io.foreflow.controller.node.JoinedCluster.Host;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +18,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts whose disks and rack scripts fail, and machines that were copied. */
 class FaultyHostTest {
@@ -121,5 +125,29 @@ class FaultyHostTest {
             patiently().until(() -> each.topology.hosts().size() == 4);
             assertThat(each.restarts).hasValue(0);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHostKeepsItsKeyWhenItsDiskIsMountedLate(boolean hasEarlierKey) throws Exception {
+        Host earlier = cluster.join("a");
+        earlier.vanish();
+        Path disk = hasEarlierKey
+                ? cluster.copy(earlier, "disk").directory()
+                : Files.createDirectory(cluster.root.resolve("disk"));
+        cluster.order(Order.newBuilder().setRetire("a"));
+        Path state = Files.createSymbolicLink(
+                cluster.root.resolve("state"), Files.createDirectory(cluster.root.resolve("bare")));
+        Host host = cluster.join("state", "token: token.pem, name: a").leased();
+        Certificates listed = host.certificates();
+
+        Files.move(
+                Files.createSymbolicLink(cluster.root.resolve("mount"), disk), state, StandardCopyOption.ATOMIC_MOVE);
+
+        patiently().ignoreException(BadInputException.class).until(host::certificates, listed::equals);
+        cluster.stopController(0);
+        patiently().until(() -> !host.isLeased());
+        cluster.start("");
+        host.leased();
     }
 }

@@ -276,7 +276,11 @@ final class JoinedCluster implements AutoCloseable {
             network = Network.of(Optional.of(files.tls()));
             client = new AgentClient(
                     loop,
-                    new ControllerAccess(network, listens, List.of(), TopologySummary.getDefaultInstance()),
+                    new ControllerAccess(
+                            network,
+                            listens,
+                            List.of(),
+                            TopologySummary.newBuilder().setOfRoster(true).build()),
                     number,
                     History.NONE,
                     new SimpleMeterRegistry());

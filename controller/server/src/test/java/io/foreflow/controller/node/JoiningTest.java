@@ -15,13 +15,16 @@ import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.common.tls.Token;
 import io.foreflow.controller.core.Fixtures;
 import io.foreflow.controller.node.JoinedCluster.Host;
 import io.foreflow.protocol.roster.Enrolment;
 import io.foreflow.protocol.roster.JoinSettings;
 import io.foreflow.protocol.roster.JoinedFiles;
 import io.foreflow.protocol.roster.RosterWatch;
+import io.foreflow.wire.roster.Order;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -150,6 +153,26 @@ class JoiningTest {
                     .equals(List.of(authority.signer().authority())));
             host.vanish();
             assertThat(cluster.join("a").leased().number).isZero();
+        }
+    }
+
+    /** A read of a pipe that nobody writes never ends. */
+    @Test
+    void hostsJoinAndOrdersAreObeyedWhileTheDiskOfTheAuthoritysKeyHangs() throws Exception {
+        try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
+            Path pipe = cluster.root.resolve("pipe");
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            Path key = Files.move(pipe, cluster.certificates.resolve("authority.key"), StandardCopyOption.ATOMIC_MOVE);
+
+            try (OutputStream unused = Files.newOutputStream(key)) {
+                assertThat(cluster.refusalOf(Token.read(cluster.root.resolve("token.pem")), cluster.claim("a", "a")))
+                        .isEmpty();
+                assertThat(cluster.order(Order.newBuilder().setVoidTokens(true))
+                                .charter()
+                                .getVoiding())
+                        .isPositive();
+            }
         }
     }
 

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -119,14 +120,7 @@ class RandomRosterTest implements RosterLog {
     @ParameterizedTest
     @MethodSource("seeds")
     void noShutOutKeyOrVoidedTokenEverGetsInAndEverySoundHostServes(long seed, @TempDir Path site) throws IOException {
-        random = new Random(seed);
-        operator = Certificates.read(Authority.in(site).issue(NodeId.OPERATOR)).own();
-        signer = Authority.in(site).signer();
-        signing = SigningTest.signingOf(site, site);
-        network = Network.of(Optional.of(signing.ownFiles()));
-        elect();
-        makeToken();
-        join("witness");
+        found(seed, site);
 
         for (int step = 0; step < STEPS; step++) {
             takeStep();
@@ -145,6 +139,32 @@ class RandomRosterTest implements RosterLog {
             assertThat(host.isTaken()).as(host.name).isTrue();
             assertServes(host);
         }
+    }
+
+    @Test
+    void aLeadersOwnPauseRetiresNobodyAndAHostsSilenceDoes(@TempDir Path site) throws IOException {
+        found(0, site);
+        desk.keepUp();
+        nowNanos += TimeUnit.HOURS.toNanos(1);
+        desk.keepUp();
+        assertServes(sound.get(0));
+
+        for (int seconds = 0; seconds <= 600; seconds += 2) {
+            nowNanos += TimeUnit.SECONDS.toNanos(2);
+            desk.keepUp();
+        }
+        assertThat(roster().members()).map(Member::getState).containsExactly(Member.State.RETIRED);
+    }
+
+    private void found(long seed, Path site) throws IOException {
+        random = new Random(seed);
+        operator = Certificates.read(Authority.in(site).issue(NodeId.OPERATOR)).own();
+        signer = Authority.in(site).signer();
+        signing = SigningTest.signingOf(site, site);
+        network = Network.of(Optional.of(signing.ownFiles()));
+        elect();
+        makeToken();
+        join("witness");
     }
 
     private void takeStep() throws IOException {

@@ -149,6 +149,24 @@ class RosterRulesTest {
         join("a", "r0", "192.0.2.2");
     }
 
+    /** An agent tries its own certificate before its token. */
+    @Test
+    void aKeyThatTheLastReleaseShutOutAndForgotIsBarredOnceItsCertificateIsShown() throws IOException {
+        X509Certificate old = shutOutAndLetInAsTheLastRelease();
+        roster = roster.with(rules().recognise("a", old));
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
+        join("a", "r0", "192.0.2.2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells that key from a new one", withExceptions = AssertionError.class)
+    void soIsOneThatComesOnlyWithANewToken() throws IOException {
+        shutOutAndLetInAsTheLastRelease();
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
+    }
+
     @Test
     void joiningUnderTheLastReleaseLiftsNoShutOutThatItCouldNotSee() throws IOException {
         obey(Order.newBuilder().setShutOut("a"));
@@ -194,6 +212,21 @@ class RosterRulesTest {
         now = now.plusSeconds(120);
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("void");
+    }
+
+    private X509Certificate shutOutAndLetInAsTheLastRelease() throws IOException {
+        String certificate = Authority.in(directory)
+                .signer()
+                .sign(
+                        new NodeId(NodeId.Role.AGENT, 0),
+                        NodeKey.in(directory.resolve("192.0.2.1")).publicKey(),
+                        List.of("a"),
+                        Duration.ofDays(90));
+        obey(Order.newBuilder().setVoidTokens(true));
+        changeAsTheLastRelease(
+                Member.newBuilder().setName("a").setAddress("192.0.2.1").setState(Member.State.RETIRED));
+        makeToken(now);
+        return Certificates.parse(certificate).get(0);
     }
 
     private void changeAsTheLastRelease(Member.Builder entry) {
