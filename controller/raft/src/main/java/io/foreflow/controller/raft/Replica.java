@@ -70,6 +70,7 @@ public final class Replica extends ReplicaLogic {
             closers.push(server::close);
             server.listen(network, listenAddress(config));
             storage.prepare();
+            storage.watch(replica::storageFailed);
             links.start(replica::dismissed, replica::nameArrived);
             replica.start();
             return replica;

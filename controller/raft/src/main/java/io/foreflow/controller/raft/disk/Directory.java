@@ -8,15 +8,23 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A replica's directory, whose files are named {@code KIND-NUMBER}. */
-record Directory(Path path) {
+/**
+ * A replica's directory, whose files are named {@code KIND-NUMBER}.
+ *
+ * @param lockKey names the file that this process has locked, if it has
+ */
+record Directory(Path path, Optional<Object> lockKey) {
+    static final String LOCK = "lock";
+
     /** Stored in every file. A release reads its own version and all earlier ones. */
     static final int FORMAT_VERSION = 1;
 
@@ -34,6 +42,27 @@ record Directory(Path path) {
 
         UnknownFormatException(int version) {
             super("it is in format " + version + ", and this release reads format " + FORMAT_VERSION);
+        }
+    }
+
+    Directory(Path path) {
+        this(path, Optional.empty());
+    }
+
+    /** Call with the lock held. Nothing is then done in another directory that takes this one's place. */
+    static Directory locked(Path path) throws IOException {
+        return new Directory(path, Optional.of(lockKeyIn(path)));
+    }
+
+    private static Object lockKeyIn(Path path) throws IOException {
+        return Files.readAttributes(path.resolve(LOCK), BasicFileAttributes.class)
+                .fileKey();
+    }
+
+    /** A disk that is mounted late has a log of its own, which this one's files would damage. */
+    void requireSame() throws IOException {
+        if (lockKey.isPresent() && !lockKey.get().equals(lockKeyIn(path))) {
+            throw new IOException(path + " is no longer the directory that this process opened, as after a late mount");
         }
     }
 
@@ -62,8 +91,17 @@ record Directory(Path path) {
         return result;
     }
 
-    Path file(String kind, long number) {
-        return path.resolve(kind + "-" + number);
+    Path file(String kind, long number) throws IOException {
+        return file(nameOf(kind, number));
+    }
+
+    Path file(String name) throws IOException {
+        requireSame();
+        return path.resolve(name);
+    }
+
+    static String nameOf(String kind, long number) {
+        return kind + "-" + number;
     }
 
     /** The numbers of one kind of file, in order. */
@@ -88,6 +126,7 @@ record Directory(Path path) {
 
     /** Atomic, and survives a power cut. */
     void rename(Path from, Path to) throws IOException {
+        requireSame();
         Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
         sync();
     }
@@ -142,6 +181,7 @@ record Directory(Path path) {
     }
 
     long sizeBytes() throws IOException {
+        requireSame();
         try (Stream<Path> files = Files.list(path)) {
             // File.length gives zero for a file that has just gone.
             return files.mapToLong(file -> file.toFile().length()).sum();

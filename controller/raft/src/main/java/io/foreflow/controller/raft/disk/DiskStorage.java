@@ -29,7 +29,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A replica's directory, locked against other processes. The log has a thread to itself, and snapshots another. */
 public final class DiskStorage implements Storage, AutoCloseable {
@@ -44,7 +46,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final FileChannel lock;
     private final ExecutorService logThread = Chores.thread("replica-log");
     private final ExecutorService snapshotThread = Chores.thread("replica-snapshot");
-    private final ExecutorService spareThread = Chores.thread("replica-spare");
+    private final ScheduledExecutorService spareThread = Chores.thread("replica-spare");
     private final SegmentLog log;
     private final SnapshotFiles snapshots;
     /** A process may have died between a snapshot and its trim, so the quota waits for the trim that follows a start. */
@@ -57,10 +59,14 @@ public final class DiskStorage implements Storage, AutoCloseable {
     /** Creates the directory if need be. Call {@link #recover} next. */
     public DiskStorage(Path path, Optional<Size> quota) {
         this.quota = quota;
-        directory = new Directory(path);
+        try {
+            lock = lock(path);
+            directory = Directory.locked(path);
+        } catch (IOException e) {
+            throw new MachineFaultException(path + " cannot be opened", e);
+        }
         log = new SegmentLog(directory, SEGMENT_BYTES, spareThread);
         snapshots = new SnapshotFiles(directory);
-        lock = lock(path);
     }
 
     /** Refuses a user whose files the replica might not be able to write. */
@@ -115,6 +121,17 @@ public final class DiskStorage implements Storage, AutoCloseable {
     /** As {@link #recover} found it. */
     public LogEnd logEnd() {
         return log.end();
+    }
+
+    /** Tells if the directory has gone or been replaced, which an idle replica would otherwise never find. */
+    public void watch(Consumer<Throwable> onLoss) {
+        Chores.repeat(spareThread, 1000, 1000, "Checking the replica's directory", () -> {
+            try {
+                directory.requireSame();
+            } catch (IOException e) {
+                onLoss.accept(e);
+            }
+        });
     }
 
     /** Gets a file ready, so that the first write is as quick as any. */
@@ -216,17 +233,13 @@ public final class DiskStorage implements Storage, AutoCloseable {
         storedBytes = directory.sizeBytes();
     }
 
-    private static FileChannel lock(Path path) {
-        try {
-            FileChannel file = FileChannel.open(Files.createDirectories(path).resolve("lock"), CREATE, WRITE);
-            if (!tryLock(file)) {
-                file.close();
-                throw new BadInputException(path + " is in use by a running replica");
-            }
-            return file;
-        } catch (IOException e) {
-            throw new MachineFaultException(path + " cannot be opened", e);
+    private static FileChannel lock(Path path) throws IOException {
+        FileChannel file = FileChannel.open(Files.createDirectories(path).resolve(Directory.LOCK), CREATE, WRITE);
+        if (!tryLock(file)) {
+            file.close();
+            throw new BadInputException(path + " is in use by a running replica");
         }
+        return file;
     }
 
     private static boolean tryLock(FileChannel file) throws IOException {

@@ -87,7 +87,7 @@ final class SegmentLog implements Closeable {
     }
 
     DiskStorage.LogEnd end() {
-        return new DiskStorage.LogEnd(directory.file(LOG, lastSequence), usedBytes);
+        return new DiskStorage.LogEnd(directory.path().resolve(Directory.nameOf(LOG, lastSequence)), usedBytes);
     }
 
     /**
@@ -240,7 +240,7 @@ final class SegmentLog implements Closeable {
             }
         }
         directory.sync();
-        return FileChannel.open(path, WRITE);
+        return FileChannel.open(directory.file(LOG, sequence), WRITE);
     }
 
     private void retire(List<Long> sequences) throws IOException {

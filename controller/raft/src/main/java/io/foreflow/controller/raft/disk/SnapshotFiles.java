@@ -56,7 +56,7 @@ record SnapshotFiles(Directory directory) {
 
     /** Returns the size in bytes. */
     long save(Position position, StateMachine.Snapshot snapshot) throws IOException {
-        Path draft = directory.path().resolve(OWN_DRAFT);
+        Path draft = directory.file(OWN_DRAFT);
         try (FileChannel file = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
             SyncedOutput body = new SyncedOutput(file.position(HEADER_BYTES));
             OutputStream buffered = new BufferedOutputStream(body, PIECE_BYTES);
@@ -98,7 +98,7 @@ record SnapshotFiles(Directory directory) {
     }
 
     boolean write(Piece piece) throws IOException {
-        Path draft = directory.path().resolve(FETCHED_DRAFT);
+        Path draft = directory.file(FETCHED_DRAFT);
         try (FileChannel file = FileChannel.open(draft, CREATE, WRITE)) {
             file.truncate(piece.getOffset()).position(piece.getOffset());
             Directory.writeFully(file, piece.getData().asReadOnlyByteBuffer());
@@ -119,8 +119,8 @@ record SnapshotFiles(Directory directory) {
 
     /** No process goes on with another's. */
     void deleteDrafts() throws IOException {
-        Files.deleteIfExists(directory.path().resolve(OWN_DRAFT));
-        Files.deleteIfExists(directory.path().resolve(FETCHED_DRAFT));
+        Files.deleteIfExists(directory.file(OWN_DRAFT));
+        Files.deleteIfExists(directory.file(FETCHED_DRAFT));
     }
 
     void deleteBefore(long index) throws IOException {

@@ -171,6 +171,11 @@ public class ReplicaLogic implements ReplicatedLog {
         return false;
     }
 
+    /** Stops the replica, as a failed write would. */
+    public void storageFailed(Throwable cause) {
+        loop.fail(cause);
+    }
+
     /** A peer has refused a message that was sent as this generation, because a later one holds the place. */
     public void dismissed(long generation) {
         loop.execute(() -> {
