@@ -187,6 +187,11 @@ public final class Controller implements StateMachine {
         return watchdog.isAdrift();
     }
 
+    /** Takes the first second of the authority that this replica signs with. Safe from any thread. */
+    public void signsWith(long authoritySeconds) {
+        watchdog.authoritySeconds = authoritySeconds;
+    }
+
     /** Gives up office if another replica would serve better. Call it at least four times a second. */
     public void runWatchdog(ReplicatedLog log) {
         watchdog.lookIfDue(log, parts.clockNanos().getAsLong());

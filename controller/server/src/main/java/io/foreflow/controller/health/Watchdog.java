@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -45,6 +46,9 @@ public final class Watchdog {
     /** Far longer than an election or a start takes. */
     private static final int ADRIFT_LOOKS = 10 * LOOKS_PER_SECOND;
 
+    /** The controllers get a new authority's key one after another. */
+    private static final int OUTDATED_LOOKS = 10 * LOOKS_PER_SECOND;
+
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
     private record Note(
@@ -52,6 +56,7 @@ public final class Watchdog {
             boolean fit,
             boolean running,
             boolean copes,
+            long authoritySeconds,
             BitSet reached,
             OptionalLong syncNanos,
             long look) {}
@@ -86,6 +91,9 @@ public final class Watchdog {
 
     public final TermAudit termAudit = new TermAudit();
 
+    /** The first second of the authority that this replica signs with, or 0. */
+    public volatile long authoritySeconds;
+
     /** 0 until its first look. */
     public volatile int replicaCount;
 
@@ -102,6 +110,7 @@ public final class Watchdog {
     private long lookedNanos;
     private long appliedIndex;
     private long ledLook;
+    private long upToDateLook;
     private long olderPeerLook;
     private volatile boolean peersUpgraded;
     private volatile boolean metOlderPeer;
@@ -180,6 +189,7 @@ public final class Watchdog {
         BitSet own = reached.at(nowNanos);
         compareNotes(log, status, own);
         compareLevels(status);
+        compareAuthorities(log, status);
         if (status.role() != ReplicaStatus.Role.LEADER) {
             succession.follow(
                     status.leader().stream().boxed().findFirst().map(notes::get).map(Note::copes));
@@ -197,6 +207,24 @@ public final class Watchdog {
             LOG.warn("Handing term {} over to controller{}, because {}", status.term(), heir.replica(), heir.reason());
             log.resign(status.term(), heir.replica());
         });
+    }
+
+    /** Hosts hear of a new authority only from the leader, so one that has missed it would have them all locked out. */
+    private void compareAuthorities(ReplicatedLog log, ReplicaStatus status) {
+        Optional<Integer> ahead = notes.entrySet().stream()
+                .filter(note -> note.getValue().fit() && note.getValue().authoritySeconds() > authoritySeconds)
+                .map(Map.Entry::getKey)
+                .findFirst();
+        if (ahead.isEmpty() || status.role() != ReplicaStatus.Role.LEADER) {
+            upToDateLook = looks;
+        } else if (looks - upToDateLook >= OUTDATED_LOOKS) {
+            upToDateLook = looks;
+            LOG.warn(
+                    "Handing term {} over to controller{}, which signs with a newer authority. Give this controller the newest authority.pem and authority.key",
+                    status.term(),
+                    ahead.get());
+            log.resign(status.term(), ahead.get());
+        }
     }
 
     /** A minority that stays silent is not waited for, since it may be gone for good. */
@@ -292,6 +320,7 @@ public final class Watchdog {
                 .setFit(status.caughtUp() && !isStalled())
                 .setRunning(stalled.stream().allMatch(applying.name::equals))
                 .setCopes(succession.copes())
+                .setAuthoritySeconds(authoritySeconds)
                 .setSyncNanos(status.syncNanos())
                 .setFeatureLevel(FeatureLevel.NEWEST)
                 .setLeaderless(status.leader().isEmpty())
@@ -314,6 +343,7 @@ public final class Watchdog {
                             its.getFit(),
                             its.getRunning(),
                             its.getCopes(),
+                            its.getAuthoritySeconds(),
                             BitSet.valueOf(its.getReached().toByteArray()),
                             its.getLeaderless() ? OptionalLong.empty() : OptionalLong.of(its.getSyncNanos()),
                             looks));
