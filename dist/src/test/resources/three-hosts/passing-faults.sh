@@ -4,6 +4,7 @@
 #     FAULT DIRECTORY NODE...
 #
 # The fault strikes two hosts, of which one leads. The nodes that the line names are killed there, and so start amid it.
+# $FIRST_FAULT, if set, strikes all directories but the settings of two hosts before any node has ever run.
 # It prints a verdict for each line, and stops at the first from which the cluster does not recover within a minute.
 set -eu
 # shellcheck source=dist/src/test/resources/three-hosts/hosts.sh
@@ -20,8 +21,9 @@ declare -A begin=(
     [full]='! cat /dev/zero >$disk/filler 2>/dev/null'
     [read-only]='mount --bind $disk $disk && mount -o remount,bind,ro $disk'
     [missing]='mount -t tmpfs -o ro none $disk'
+    [unmounted]='mount -t tmpfs -o mode=755 none $disk'
     [hung]='exec 9<>/dev/fuse && mount -ic -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 none $disk &&
-        { sleep infinity >/dev/null 2>&1 & echo $! >/run/hung.pid; }'
+        { sleep infinity >/dev/null 2>&1 & echo $! >$disk.pid; }'
     [no-names]='cp /etc/hosts /run/hosts && sed -n 1p /run/hosts >/etc/hosts'
     [no-address]='ip address flush dev eth0'
     [clock-ahead]='echo +400d >/run/next && mv /run/next /run/clock'
@@ -30,7 +32,8 @@ declare -A begin=(
     [full]='rm $disk/filler'
     [read-only]='umount -l $disk'
     [missing]='umount -l $disk'
-    [hung]='kill $(cat /run/hung.pid) && umount -lc $disk'
+    [unmounted]='umount -l $disk'
+    [hung]='kill $(cat $disk.pid) && umount -lc $disk'
     [no-names]='cat /run/hosts >/etc/hosts'
     [no-address]='ip address add 10.7.0.$(uname -n | tr -d a-z)/24 dev eth0'
     [clock-ahead]='echo +0 >/run/next && mv /run/next /run/clock'
@@ -53,7 +56,7 @@ supervise() {
     done >>"$1-$2.log" 2>&1
 }
 
-start_host() {
+set_up() {
     local name size
     for name in settings:1m controller:200m agent:10m hook:1m shuffle:50m; do
         size=${name#*:} name=${name%:*}
@@ -62,6 +65,10 @@ start_host() {
     ssh "$1" "cp '$WORK'/site/controller/* '$WORK'/site/agent/* /opt/settings/data; ${end[clock-ahead]}"
     printf 'export SPARK_LOCAL_DIRS=/opt/shuffle/data\nexport SPARK_WORKER_DIR=/opt/disk\n' >"$1/opt/spark/conf/spark-env.sh"
     echo 'spark.shuffle.service.enabled true' >"$1/opt/spark/conf/spark-defaults.conf"
+}
+
+start_nodes() {
+    local name
     for name in controller agent; do
         supervise "$1" $name "'$release/foreflow' $name --config /opt/settings/data/$name.yaml" &
     done
@@ -97,6 +104,14 @@ examine() {
     done
 }
 
+# on_struck COMMAND DIRECTORY...
+on_struck() {
+    local host name
+    for host in "${struck[@]}"; do
+        for name in "${@:2}"; do ssh "$host" "disk=/opt/$name; $1"; done
+    done
+}
+
 # recovers_within SECONDS WHAT
 recovers_within() {
     local began=$SECONDS wrong
@@ -109,17 +124,28 @@ recovers_within() {
 "$release/foreflow" init site --controllers host1,host2,host3 --framework-conf /opt/spark/conf >/dev/null
 sed -i 's|/var/lib/foreflow-\(.*\)|/opt/\1/data|' site/*/*.yaml
 echo 'hook: /opt/hook/data' >>site/agent/agent.yaml
-for host in "${hosts[@]}"; do start_host "$host"; done
-recovers_within 300 'the first start'
+for host in "${hosts[@]}"; do set_up "$host"; done
+if [ -n "${FIRST_FAULT:-}" ]; then
+    struck=(host1 host2) directories=(-)
+    [[ ${begin[$FIRST_FAULT]} != *disk* ]] || directories=(controller agent hook shuffle)
+    on_struck "${begin[$FIRST_FAULT]}" "${directories[@]}"
+    for host in "${hosts[@]}"; do start_nodes "$host"; done
+    sleep $((2 * fault_seconds))
+    on_struck "${end[$FIRST_FAULT]}" "${directories[@]}"
+    recovers_within 60 "$FIRST_FAULT at the first start"
+else
+    for host in "${hosts[@]}"; do start_nodes "$host"; done
+    recovers_within 300 'the first start'
+fi
 
 while read -r fault directory nodes <&3; do
     struck=("host$(cat leader)" "host$(($(cat leader) % 3 + 1))")
+    on_struck "${begin[$fault]}" "$directory"
     for host in "${struck[@]}"; do
         echo "--- $fault $directory $nodes" | tee -a "$host"-*.log >/dev/null
-        ssh "$host" "disk=/opt/$directory; ${begin[$fault]}"
         for node in $nodes; do ssh "$host" "kill -KILL \$(cat /run/$node.pid)"; done
     done
     sleep $fault_seconds
-    for host in "${struck[@]}"; do ssh "$host" "disk=/opt/$directory; ${end[$fault]}"; done
+    on_struck "${end[$fault]}" "$directory"
     recovers_within 60 "$fault $directory $nodes"
 done 3<faults.txt

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class PassingFaultsIT {
     private static final String EVERY_NODE = " controller agent service";
+    private static final String OWN_CLOCKS =
+            "FAKETIME_LIBRARY=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1); export FAKETIME_LIBRARY";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;
@@ -45,8 +47,16 @@ class PassingFaultsIT {
     @Tag("long")
     void theyRecoverFromALateNetworkAndAWrongClock() throws Exception {
         play(
-                "FAKETIME_LIBRARY=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1); export FAKETIME_LIBRARY",
+                OWN_CLOCKS,
                 runningAndStarting(Stream.of("no-names -", "no-address -", "clock-ahead -", "clock-behind -")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"full", "read-only", "missing", "hung", "no-names", "no-address", "clock-ahead", "clock-behind"})
+    @Tag("long")
+    void theyRecoverFromAFaultAtTheirVeryFirstStart(String fault) throws Exception {
+        play("export FIRST_FAULT=" + fault + "\n" + (fault.startsWith("clock") ? OWN_CLOCKS : ""), List.of());
     }
 
     private static List<String> runningAndStarting(Stream<String> faults) {
