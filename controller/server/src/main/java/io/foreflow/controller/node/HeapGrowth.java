@@ -5,7 +5,11 @@ import io.foreflow.common.Chores;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.slf4j.LoggerFactory;
 
 /**
  * Grows the process's heap ahead of need, so that a small cluster's controller is small and a large one's never touches
@@ -29,7 +33,9 @@ final class HeapGrowth {
     void expect(int count) {
         if (hosts.getAndSet(count) < 0) {
             grow();
-            Chores.repeat(Chores.thread("heap"), 1000, 1000, "Growing the heap", this::grow);
+            ScheduledExecutorService thread = Chores.thread("heap");
+            Chores.repeat(thread, 1000, 1000, "Growing the heap", this::grow);
+            Chores.repeat(thread, 30_000, 30_000, "Returning free memory", this::trimIfSmall);
         }
     }
 
@@ -37,6 +43,22 @@ final class HeapGrowth {
     void awaitRoom() {
         if (runtime.freeMemory() < ROOM_BYTES) {
             System.gc();
+        }
+    }
+
+    /** The C library keeps some 70 MB that the compiler has freed. A large controller would gain too little for the work. */
+    private void trimIfSmall() {
+        if (runtime.totalMemory() < 1L << 30) {
+            try {
+                ManagementFactory.getPlatformMBeanServer()
+                        .invoke(
+                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                                "systemTrimNativeHeap",
+                                null,
+                                null);
+            } catch (JMException e) {
+                LoggerFactory.getLogger(HeapGrowth.class).debug("This Java cannot return free memory", e);
+            }
         }
     }
 
