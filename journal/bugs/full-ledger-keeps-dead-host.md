@@ -8,6 +8,6 @@
 
 **Fix.** While the ledger lacks room, missing leases are not held against the leader.
 
-**Cost.** With a full ledger, a leader that is too far from its agents keeps office too.
+**Cost.** With a full ledger, a leader that is too far from [agents of 0.3.0](slow-disks-pass-office-round.md) keeps office too.
 
 **Test.** `UselessLeaderTest.officeStaysWhenTheLedgerIsFull`.

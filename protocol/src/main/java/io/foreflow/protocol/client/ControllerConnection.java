@@ -43,10 +43,12 @@ final class ControllerConnection {
     private static final long RETRY_MIN_MILLIS = 50;
     private static final long RETRY_MAX_MILLIS = 800;
 
-    /** Going back to a relay ends the session, so one that keeps failing is tried less and less often. */
+    /** Going back to a relay can end the session, so one that keeps failing is tried less and less often. */
     private static final long RETURN_MIN_MILLIS = 2000;
 
     private static final long RETURN_MAX_MILLIS = 60_000;
+
+    private static final long LEAVING_MILLIS = 1000;
 
     /** Each try costs the controller a handshake, and during an upgrade every node is trying. */
     private static final long OTHER_VERSION_MILLIS = 20_000;
@@ -68,6 +70,9 @@ final class ControllerConnection {
 
     /** Beside a current connection only if that is direct, and a relay is being tried again. */
     private @Nullable Attempt dialling;
+
+    /** The direct connection that the session has just left. What was on its way there is still read. */
+    private @Nullable Attempt leaving;
 
     private @Nullable Future<?> nextDial;
     private long retryMillis;
@@ -106,9 +111,10 @@ final class ControllerConnection {
     void send(ToController message) {
         if (current != null) {
             if (message.hasHello()) {
-                current.roundTrips.probed(System.nanoTime());
+                current.unsent.add(current.roundTrips.probe(message, System.nanoTime()));
+            } else {
+                current.unsent.add(message.hasJoin() ? current.withMachine(message) : message);
             }
-            current.unsent.add(message.hasJoin() ? current.withMachine(message) : message);
         }
     }
 
@@ -223,14 +229,34 @@ final class ControllerConnection {
         }
         if (former != null) {
             wary = false;
-            former.hangUp();
-            lost(former);
+            leave(former, attempt);
         }
         current = attempt;
         dialling = null;
         receiver.connected(controller, System.nanoTime());
         if (closed) {
             attempt.hangUp();
+        }
+    }
+
+    /** A session with a lease carries on through the relay. A leader that cannot follow it there ends it. */
+    private void leave(Attempt former, Attempt next) {
+        Receiver.Status session = receiver.status();
+        if (former.link == null && session.leased() && session.controller() == controller && next.isCertified()) {
+            flush();
+            stopLeaving();
+            leaving = former;
+            loop.schedule(this::stopLeaving, LEAVING_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            former.hangUp();
+            lost(former);
+        }
+    }
+
+    private void stopLeaving() {
+        if (leaving != null) {
+            leaving.hangUp();
+            leaving = null;
         }
     }
 
@@ -245,6 +271,7 @@ final class ControllerConnection {
     private void lost(Attempt attempt) {
         if (attempt == current) {
             current = null;
+            stopLeaving();
             receiver.disconnected(controller, System.nanoTime());
         } else if (attempt == dialling) {
             dialling = null;
@@ -290,6 +317,7 @@ final class ControllerConnection {
 
     /** One connection, from dialling to its end. */
     private final class Attempt extends SimpleChannelInboundHandler<FromController> {
+        private final NodeId expected = new NodeId(NodeId.Role.CONTROLLER, controller);
         private final long beganNanos = System.nanoTime();
         private final RoundTrips roundTrips = new RoundTrips();
         private final List<ToController> unsent = new ArrayList<>();
@@ -339,7 +367,7 @@ final class ControllerConnection {
         /** Most flushes hold only a nonce, and a record of TLS would cost the leader several times as much as its seal. */
         void flush() {
             ByteString sealed = unsent.get(0).getSealedNonce();
-            if (link != null && unsent.size() == 1 && !sealed.isEmpty()) {
+            if (link != null && leaving == null && unsent.size() == 1 && !sealed.isEmpty()) {
                 link.sendSealed(sealed);
             } else {
                 unsent.forEach(writer()::add);
@@ -384,7 +412,7 @@ final class ControllerConnection {
         }
 
         private void take(Channel channel, FromController message) {
-            if (this != current) {
+            if (this != current && this != leaving) {
                 return;
             }
             if (!trusted && !trust(channel, message.getStanding())) {
@@ -424,9 +452,12 @@ final class ControllerConnection {
             }
         }
 
+        boolean isCertified() {
+            return Network.isFrom(writer().channel(), expected);
+        }
+
         private boolean trust(Channel channel, Standing first) {
-            NodeId expected = new NodeId(NodeId.Role.CONTROLLER, controller);
-            if (!Network.isFrom(channel, expected)) {
+            if (!isCertified()) {
                 throw new SecurityException(channel.remoteAddress() + " has no certificate for " + expected);
             }
             if (first.getVersion() != Protocol.VERSION) {

@@ -48,6 +48,26 @@ final class Succession {
 
     private record Grounds(Trouble trouble, int patienceLooks, String reason) {}
 
+    /** For how many looks a replica has seemed the better leader, and for how many of them because of this trouble. */
+    private record Streak(int looks, Trouble trouble, int sameLooks) {
+        static final Streak NONE = new Streak(0, Trouble.STALLED, 0);
+
+        Streak plus(Trouble next) {
+            return new Streak(looks + 1, next, next == trouble ? sameLooks + 1 : 1);
+        }
+
+        /** Troubles that come and go, as under overload, are given as long as missing leases are. */
+        double shareOf(int patienceLooks, int handovers) {
+            return Math.max(
+                    sameLooks / doubled(patienceLooks, handovers),
+                    looks / doubled(Math.max(patienceLooks, UNSERVED_PATIENCE_LOOKS), handovers));
+        }
+
+        private static double doubled(int looks, int times) {
+            return Math.min(PATIENCE_MAX_LOOKS, looks << Math.min(times, 8));
+        }
+    }
+
     /** How often this replica has given up office for a trouble, and for how long it has now led without that. */
     private static final class Spell {
         int handovers;
@@ -56,8 +76,7 @@ final class Succession {
 
     private final Map<Trouble, Spell> spells = new EnumMap<>(Trouble.class);
 
-    /** For how many looks each replica has seemed the better leader. */
-    private Map<Integer, Integer> betterLooks = Map.of();
+    private Map<Integer, Streak> streaks = Map.of();
 
     private int lastHeir = -1;
     private long looksSinceHandover;
@@ -71,7 +90,7 @@ final class Succession {
      */
     void follow(Optional<Boolean> leaderCopes) {
         age();
-        betterLooks = Map.of();
+        streaks = Map.of();
         copes = false;
         predecessorCoped = leaderCopes.orElse(predecessorCoped);
     }
@@ -91,20 +110,20 @@ final class Succession {
         }
         copes = true;
         spells.values().forEach(spell -> spell.freeLooks++);
-        Map<Integer, Integer> better = new HashMap<>();
+        Map<Integer, Streak> better = new HashMap<>();
         Map<Integer, Heir> due = new HashMap<>();
         fitPeers.forEach((replica, reached) -> groundsFor(own, reached).ifPresent(grounds -> {
-            int looks = betterLooks.getOrDefault(replica, 0) + 1;
-            better.put(replica, looks);
+            Streak streak = streaks.getOrDefault(replica, Streak.NONE).plus(grounds.trouble());
+            better.put(replica, streak);
             Spell spell = spellOf(grounds.trouble());
             spell.freeLooks = 0;
-            copes &= 2 * looks < grounds.patienceLooks();
-            if (looks >= Math.min(PATIENCE_MAX_LOOKS, grounds.patienceLooks() << Math.min(spell.handovers, 8))) {
+            copes &= streak.shareOf(grounds.patienceLooks(), 0) < 0.5;
+            if (streak.shareOf(grounds.patienceLooks(), spell.handovers) >= 1) {
                 due.put(replica, new Heir(replica, reached, grounds.reason()));
             }
         }));
         spells.values().removeIf(spell -> spell.freeLooks >= PASSED_LOOKS);
-        betterLooks = due.isEmpty() ? better : Map.of();
+        streaks = due.isEmpty() ? better : Map.of();
         // Among equals, not the same one twice, or office could pass between two that have the same trouble.
         Optional<Heir> heir = due.values().stream()
                 .max(Comparator.comparingInt(Heir::reached).thenComparing(each -> each.replica() != lastHeir));

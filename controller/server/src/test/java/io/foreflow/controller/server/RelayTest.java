@@ -60,7 +60,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Agents behind real relays, with mutual TLS, on loopback. */
 class RelayTest {
@@ -384,7 +383,7 @@ class RelayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a session cannot move to another connection", withExceptions = AssertionError.class)
+    @Tag("timed")
     void anAgentKeepsItsLeaseAsItMovesToARelay() throws IOException {
         AgentClient client = agent(0, new RecordedGuidance());
         patiently().until(() -> statusOf(client).session().leased());
@@ -392,6 +391,10 @@ class RelayTest {
         List<Address> relays = List.of(relayTo(controller).address());
         loops.execute(() -> client.relaysChanged(relays));
         awaitRelayed(client);
+        // By then it has closed the direct connection.
+        patiently()
+                .during(Duration.ofMillis(1500))
+                .until(() -> statusOf(client).session().leased());
 
         assertThat(statusOf(client).session().lapses()).isZero();
     }

@@ -201,6 +201,18 @@ class UselessLeaderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherSlowDisksNorAFullLedgerExcuseADistantLeader(boolean full) {
+        begin(3, full ? 1 : Long.MAX_VALUE);
+        predictForAMinute();
+        world.controllers.forEach(each -> each.disk.slownessNanos = full ? 0 : 40 * MS);
+
+        moveLeaderFarFromAgents();
+
+        world.time.demand("another replica leads", 15 * SECOND, () -> world.promises.latestTerm() > term);
+    }
+
     @Test
     void officeStaysWhileAPlannerWorksOffSecondsOfBacklog() {
         begin(3);
