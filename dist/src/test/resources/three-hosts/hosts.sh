@@ -17,6 +17,7 @@ boot() {
     local host=host$1 name
     mkdir -p "$host"/{home,tmp,etc/systemd/system,opt/{disk,spark/conf},lib,run/systemd/system,bin}
     for name in /etc/{alternatives,java*,ld.so.cache}; do cp -a "$name" "$host/etc" 2>/dev/null || true; done
+    rm -f "$host"/etc/alternatives/*.gz
     printf '%s:x:0:0::/:/bin/sh\n' root foreflow >"$host/etc/passwd"
     echo 'root:x:0:' >"$host/etc/group"
     printf '127.0.0.1 localhost\n10.7.0.1 host1\n10.7.0.2 host2\n10.7.0.3 host3\n' >"$host/etc/hosts"

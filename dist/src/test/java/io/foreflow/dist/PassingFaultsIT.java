@@ -43,6 +43,24 @@ class PassingFaultsIT {
                         .map(directory -> fault + " " + directory)));
     }
 
+    /** Until it is mounted, a disk's place is an empty directory that can be written. */
+    @Test
+    @Tag("long")
+    void theyRecoverFromALateMount() throws Exception {
+        play(
+                "",
+                Stream.of(
+                                "controller controller",
+                                "controller",
+                                "shuffle agent service",
+                                "hook agent service",
+                                "hook",
+                                "agent",
+                                "agent agent")
+                        .map(line -> "unmounted " + line)
+                        .toList());
+    }
+
     @Test
     @Tag("long")
     void theyRecoverFromALateNetworkAndAWrongClock() throws Exception {

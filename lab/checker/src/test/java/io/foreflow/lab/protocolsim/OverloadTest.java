@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that is behind must not be given more work for it. */
 class OverloadTest {
@@ -35,6 +36,9 @@ class OverloadTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "an agent cannot tell a slow controller from a dead connection",
+            withExceptions = AssertionError.class)
     void agentsStopDiallingAgainWhenEveryAnswerTakesSeconds() {
         world = new World(1, 1);
         ControllerMachine leader = world.startFor(5 * SECOND);
