@@ -40,8 +40,8 @@ final class Estimate {
         }
 
         double seeksWaitS() {
-            boolean isSlow =
-                    seconds(Metric.FETCH_WAIT_MILLIS) >= SEEK_MIN_S * (double) stage.metric(Metric.REMOTE_BLOCKS);
+            boolean isSlow = seconds(Metric.FETCH_WAIT_MILLIS) - stage.warmUpMillis() / 1e3
+                    >= SEEK_MIN_S * (double) stage.metric(Metric.REMOTE_BLOCKS);
             return isSlow && blockBytes() < LARGE_BLOCK_BYTES ? blocksWaitS() : 0;
         }
 

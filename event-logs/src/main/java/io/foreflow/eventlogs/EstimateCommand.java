@@ -43,7 +43,7 @@ public final class EstimateCommand implements Callable<Integer> {
                     all.size() - timed.size() + " stage(s) are left out, since the logs give no time for their tasks.");
         }
         long strays = history.applications().stream()
-                .mapToLong(SparkApplication::strayTasks)
+                .mapToLong(application -> application.strayTasksIn(window))
                 .sum();
         if (strays > 0) {
             warnings.add(strays + " task(s) are left out, since the logs lack their stages.");

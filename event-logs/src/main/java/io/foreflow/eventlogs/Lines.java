@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.LineNumberReader;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.Charsets;
@@ -18,7 +20,11 @@ public final class Lines implements AutoCloseable {
     /** What bytes that are not UTF-8 become. Before 3.0, Spark wrote logs in the driver's own charset. */
     public static final String UNDECODED = "\uFFFD";
 
-    private static final Pattern GAP = Pattern.compile("\\h+");
+    /** A spreadsheet may put a cell in quotes, and then doubles those in it. */
+    private static final Pattern FIELD = Pattern.compile("\"((?:[^\"]++|\"\")*+)\"(?!\\H)|\\H+");
+
+    /** A point before three digits and no exponent may separate thousands. */
+    private static final Pattern NUMBER = Pattern.compile("\\d{1,18}(?:\\.00?|(?:\\.\\d{1,20})?[eE]\\+?\\d{1,3})?");
 
     private final Path file;
     private final LineNumberReader reader;
@@ -61,7 +67,11 @@ public final class Lines implements AutoCloseable {
         if (text.contains(UNDECODED)) {
             throw error("not UTF-8 text; if it is an archive, unpack it, and otherwise save it as UTF-8");
         }
-        return GAP.split(text, -1);
+        return FIELD.matcher(text)
+                .results()
+                .map(field ->
+                        field.group(1) == null ? field.group() : field.group(1).replace("\"\"", "\""))
+                .toArray(String[]::new);
     }
 
     public int fieldCount() {
@@ -70,10 +80,19 @@ public final class Lines implements AutoCloseable {
 
     /** A field that holds a whole number from 0 to the limit. */
     public long whole(String field, String meaning, long limit) {
-        if (!field.matches("\\d{1,18}") || Long.parseLong(field) > limit) {
-            throw error(meaning + " is '" + field + "', not a whole number from 0 to " + limit);
+        return wholeIn(field)
+                .filter(number -> number <= limit)
+                .orElseThrow(() -> error(meaning + " is '" + field + "', not a whole number from 0 to " + limit));
+    }
+
+    /** Empty unless it is a whole number, such as {@code 1500} or {@code 1.5E+03}. */
+    public static Optional<Long> wholeIn(String field) {
+        try {
+            return Optional.of(field).filter(NUMBER.asMatchPredicate()).map(number -> new BigDecimal(number)
+                    .longValueExact());
+        } catch (ArithmeticException fractionOrHuge) {
+            return Optional.empty();
         }
-        return Long.parseLong(field);
     }
 
     public BadInputException error(String cause) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one Spark event log, in order: a single file, or the pieces of a rolled log. */
 record LogFiles(List<Path> pieces) {
@@ -60,7 +61,7 @@ record LogFiles(List<Path> pieces) {
                                     1)
                             : filesIn(source, Integer.MAX_VALUE))
                     .stream()
-                            .filter(file -> !nameOf(file).matches("(?s)(\\.|appstatus_).*"))
+                            .filter(LogFiles::mayHoldEvents)
                             .map(Place::of)
                             .filter(place -> !isOne || place.log().equals(given.log()))
                             .sorted(Comparator.comparing(Place::order))
@@ -75,16 +76,26 @@ record LogFiles(List<Path> pieces) {
         }
     }
 
-    /** With the links and directories that cannot be followed, so that reading them says why they are left out. */
+    /** With the links and directories that cannot be followed, and rolled logs with no piece, so that reading them says why they are left out. */
     private static List<Path> filesIn(Path directory, int depth) throws IOException {
         List<Path> files = new ArrayList<>();
         Files.walkFileTree(directory, Set.of(FileVisitOption.FOLLOW_LINKS), depth, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                if (attributes.isRegularFile() || attributes.isSymbolicLink()) {
+                if (mayHoldEvents(file) && (attributes.isRegularFile() || attributes.isSymbolicLink())) {
                     files.add(file);
                 }
                 return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult postVisitDirectory(Path visited, @Nullable IOException failure) throws IOException {
+                // What lies in a directory is visited just before this.
+                if (isRolled(visited)
+                        && (files.isEmpty() || !files.get(files.size() - 1).startsWith(visited))) {
+                    files.add(visited);
+                }
+                return super.postVisitDirectory(visited, failure);
             }
 
             @Override
@@ -106,6 +117,9 @@ record LogFiles(List<Path> pieces) {
 
     /** Refuses a rolled log whose names show that part of it is gone. */
     void requireEveryPiece() {
+        if (isRolled(first()) && Files.isDirectory(first()) && Files.isReadable(first())) {
+            throw new BadInputException(first() + ": this rolled log has no piece, such as events_1_APP");
+        }
         int reached = 0;
         for (Path piece : pieces) {
             if (nameOf(piece).endsWith(".compact")) {
@@ -142,6 +156,14 @@ record LogFiles(List<Path> pieces) {
         return numbered.matches()
                 ? Files.exists(first().resolveSibling("appstatus_" + numbered.group(2) + ".inprogress"))
                 : nameOf(first()).contains(".inprogress");
+    }
+
+    private static boolean isRolled(Path directory) {
+        return nameOf(directory).startsWith("eventlog_v2_");
+    }
+
+    private static boolean mayHoldEvents(Path file) {
+        return !nameOf(file).matches("(?s)(\\.|appstatus_).*");
     }
 
     private static String nameOf(Path file) {

@@ -32,12 +32,16 @@ public final class SparkApplication {
     /** SQL's own events carry plans that may be huge and deep, and none of them is needed. */
     private static final Pattern PLUG_IN_EVENT = Pattern.compile("\\{\"Event\":\"org\\.apache\\.spark\\.");
 
+    /** A new executor's first fetches wait for connections, and for classes to be loaded at both ends. */
+    private static final long WARM_UP_MILLIS = 1000;
+
     private record Executor(String host, int cores) {}
 
     private final LogFiles files;
     private final Map<Integer, Stage> stages = new HashMap<>();
     private final Map<String, Executor> executors = new HashMap<>();
     private final Map<String, Integer> coresByHost = new HashMap<>();
+    private final Map<String, Long> waitMillisByExecutor = new HashMap<>();
     private int peakHostCores = 1;
     private @Nullable String name;
     private String id;
@@ -140,6 +144,13 @@ public final class SparkApplication {
     /** Tasks of stages that the log never submits, which shows that events were dropped or a piece is missing. */
     public long strayTasks() {
         return strays.values().stream().mapToLong(List::size).sum();
+    }
+
+    long strayTasksIn(Window window) {
+        return strays.values().stream()
+                .flatMap(List::stream)
+                .filter(window::overlaps)
+                .count();
     }
 
     /** Whether nothing but the lack of its last event shows that the log stops short. */
@@ -287,6 +298,9 @@ public final class SparkApplication {
             return;
         }
         stage.logged(task, metrics);
+        long earlierMillis = waitMillisByExecutor.merge(info.path("Executor ID").asText(), task.waitMillis(), Long::sum)
+                - task.waitMillis();
+        stage.warmedUp(Math.min(task.waitMillis(), Math.max(0, WARM_UP_MILLIS - earlierMillis)));
         if (!succeeded) {
             stage.aborted(task);
             return;

@@ -66,6 +66,7 @@ public final class Stage {
     private final long[] metrics = new long[Metric.values().length];
     private final long[] tasksMetrics = new long[Metric.values().length];
     private long abortedMillis;
+    private long warmUpMillis;
     private String query;
     private boolean hasFailed;
     private boolean isEstimated;
@@ -107,6 +108,15 @@ public final class Stage {
                     Math.max(0, measured.at(metric.ofTask).asLong());
         }
         logged = logged.plus(task);
+    }
+
+    void warmedUp(long millis) {
+        warmUpMillis += millis;
+    }
+
+    /** The part of its tasks' waits that the start of their executors may explain. */
+    long warmUpMillis() {
+        return warmUpMillis;
     }
 
     void aborted(Task task) {

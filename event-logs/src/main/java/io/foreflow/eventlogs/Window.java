@@ -31,6 +31,12 @@ public final class Window {
         return !start.isBefore(from) && start.isBefore(until);
     }
 
+    /** For a task whose stage is unknown: whether any of its run lies in the window. */
+    boolean overlaps(Stage.Task task) {
+        Instant end = Instant.ofEpochMilli(task.endMillis());
+        return !end.isBefore(from) && end.minusMillis(task.runMillis()).isBefore(until);
+    }
+
     /** An application that began in the window is kept whole. Of an older one, such as a server, the stages in it are. */
     public List<Stage> stagesOf(SparkApplication application) {
         List<Stage> stages = application.stages();

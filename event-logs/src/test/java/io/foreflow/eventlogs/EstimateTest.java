@@ -136,6 +136,44 @@ class EstimateTest {
         assertThat(estimate(logs).lines()).last().asString().startsWith("No.");
     }
 
+    @Test
+    void namesARolledLogThatHasLostAllItsPieces(@TempDir Path logs) throws IOException {
+        stage("q", 100_000, 50, 50, 0);
+        Files.createFile(
+                Files.createDirectory(logs.resolve("eventlog_v2_app-2")).resolve("appstatus_app-2"));
+        Files.createDirectory(logs.resolve("eventlog_v2_app-3"));
+
+        assertThat(estimate(logs))
+                .contains("app-2: this rolled log has no", "app-3: this rolled log has no", "Worth a trial");
+    }
+
+    @Test
+    void warnsOnlyOfStrayTasksThatRanInTheWindow(@TempDir Path logs) throws IOException {
+        submitMillis += Duration.ofDays(1).toMillis();
+        stage("a day later", 100_000, 50, 50, 0);
+        events.add(WAITING_TASK.formatted(9, "Success"));
+
+        assertThat(estimate(logs, "--from=2023-11-14")).contains("1 task(s) are left out");
+        assertThat(estimate(logs, "--from=2023-11-15")).doesNotContain("left out");
+    }
+
+    /** Real Spark's first fetches took up to 24 ms a block from memory. */
+    @ParameterizedTest
+    @CsvSource({"2, Probably not", "100, Worth a trial"})
+    void aNewExecutorsFirstWaitsAreNoSignOfSeeks(int tasksEach, String answer, @TempDir Path logs) throws IOException {
+        stage("q", 100_000, 0, 0, 0);
+        events.remove(2);
+        for (int task = 0; task < 4 * tasksEach; task++) {
+            events.add(WAITING_TASK
+                    .formatted(1, "Success")
+                    .replace("\"Index\":0", "\"Index\":%d,\"Executor ID\":\"%d\"".formatted(task, task % 4))
+                    .replace(":100000,", ":400,")
+                    .replace("60000", "100,\"Remote Blocks Fetched\":6"));
+        }
+
+        assertThat(estimate(logs).lines()).last().asString().startsWith(answer);
+    }
+
     /** Its tasks take 100 s. */
     private void stage(String query, long blockBytes, long waitS, long processorS, long inputBytes) throws IOException {
         Map<String, Long> totals = Map.of(

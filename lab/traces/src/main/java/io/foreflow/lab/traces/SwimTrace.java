@@ -32,7 +32,8 @@ final class SwimTrace {
         do {
             String[] fields = lines.fields();
             // A number where a path may stand means that a space has split a name or a size.
-            if (fields.length < FIELDS || (fields.length > FIELDS && fields[FIELDS].matches("\\d+"))) {
+            if (fields.length < FIELDS
+                    || (fields.length > FIELDS && Lines.wholeIn(fields[FIELDS]).isPresent())) {
                 throw lines.error("the line has " + fields.length + " columns, not " + FIELDS);
             }
             if (isTotal(fields, sums, names.size())) {
@@ -80,7 +81,7 @@ final class SwimTrace {
     }
 
     private static double numberIn(String field) {
-        return field.matches("\\d+") ? Double.parseDouble(field) : 0;
+        return Lines.wholeIn(field).orElse(0L).doubleValue();
     }
 
     private static Phase phase(long bytes, long bytesPerTask, Duration compute) {

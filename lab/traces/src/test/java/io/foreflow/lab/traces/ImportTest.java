@@ -55,6 +55,27 @@ class ImportTest {
     }
 
     @Test
+    void aSwimTraceMayHaveQuotedCellsAndExponents() throws IOException {
+        List<JobSpec> clean = imported(write(SWIM)).jobs();
+        String quoted = SWIM.replaceAll("[^\t\n]+", "\"$0\"");
+        assertThat(imported(write(quoted)).jobs()).isEqualTo(clean);
+        assertThat(imported(write(SWIM.replace("1100000000", "1.1E+09")
+                                .replace("600000000", "6e8")
+                                .replace("970", "970.0")))
+                        .jobs())
+                .isEqualTo(clean);
+        assertThat(imported(write(quoted.replace("été", "a \"\"big\"\" one"))).jobs())
+                .extracting(JobSpec::name)
+                .containsExactly("a \"big\" one");
+        // The first may have a separator of thousands.
+        for (String size : List.of("1.000", "1.25e1", "1e99")) {
+            Path trace = write(SWIM.replace("970", size));
+            assertThatThrownBy(() -> ImportCommand.read(trace, new Window()))
+                    .hasMessageContaining(":2: the input size is '" + size);
+        }
+    }
+
+    @Test
     void aSwimSizeWithASpaceInItIsRefused() throws IOException {
         Path trace = write(SWIM.replace("970", "1 970"));
         assertThatThrownBy(() -> ImportCommand.read(trace, new Window()))
