@@ -65,7 +65,7 @@
         </executions>
       </plugin>
       <plugin>
-        <!-- By these sums `install` tells a copy that was cut short. -->
+        <!-- By these sums `install` tells a copy that was cut short. Another version's archive goes, since the manual names foreflow-*.tar.gz. -->
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.6.4</version>
@@ -81,7 +81,8 @@
               <executable>sh</executable>
               <arguments>
                 <argument>-ec</argument>
-                <argument>(cd staged/staged; find * -type f ! -name SHA256SUMS | sort | xargs sha256sum) >SHA256SUMS; rm -r staged</argument>
+                <argument>(cd staged/staged; find * -type f ! -name SHA256SUMS | sort | xargs sha256sum) >SHA256SUMS; rm -r staged
+                  find . -maxdepth 1 -name 'foreflow-*.tar.gz' ! -name foreflow-${project.version}.tar.gz -delete</argument>
               </arguments>
             </configuration>
           </execution>
