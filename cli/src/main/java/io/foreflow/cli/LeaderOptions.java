@@ -1,10 +1,7 @@
 package io.foreflow.cli;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Json;
@@ -36,13 +33,6 @@ final class LeaderOptions {
     private static final int UNAVAILABLE = 503;
     /** A busy leader may need seconds to work out the report of a night of thousands of jobs. */
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
-    /** During an upgrade, the leader may not know of a list yet. */
-    private static final ObjectMapper ANSWERS = Json.MAPPER.copy();
-
-    static {
-        ANSWERS.configOverride(List.class).setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
-    }
 
     /** Nothing is wrong with the command, so it exits with 1. */
     private static final class NoLeaderException extends BadInputException {
@@ -84,7 +74,7 @@ final class LeaderOptions {
     <T> T get(String uri, TypeReference<T> type) throws IOException, InterruptedException {
         String answer = ask((client, address) -> client.get(address, uri));
         try {
-            return ANSWERS.readValue(answer, type);
+            return Json.readAnswer(answer, type);
         } catch (JsonProcessingException e) {
             throw new BadInputException(
                     "cannot read the leader's answer. If it runs another release, use that release's command", e);

@@ -92,6 +92,22 @@ class LeaderOptionsTest {
                 .hasMessageContaining("another release");
     }
 
+    record Tally(String name, int runs) {}
+
+    @Test
+    @Timeout(120)
+    void takesAnAnswerToWhichANewerLeaderHasAdded() throws Exception {
+        try (Ports ports = new Ports();
+                StatusServer leader = new StatusServer()) {
+            Address address = Address.loopback(ports.next());
+            leader.json("/", Runnable::run, () -> List.of(Map.of("name", "etl", "runs", 3, "novelty", List.of(1))))
+                    .listen(Optional.of(address), Network.PLAIN, Optional.empty());
+
+            assertThat(parse("--controllers=" + address).get("/", new TypeReference<List<Tally>>() {}))
+                    .containsExactly(new Tally("etl", 3));
+        }
+    }
+
     /** Without TLS each replica has a token of its own, and the command is given the leader's. */
     @ParameterizedTest
     @ValueSource(ints = {404, 503})

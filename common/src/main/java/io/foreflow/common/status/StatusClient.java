@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,6 +87,9 @@ public final class StatusClient implements AutoCloseable {
 
     /** Why a request failed, in a few words. */
     public static String describe(Throwable failure) {
+        if (failure instanceof NotSslRecordException) {
+            return "what answers there does not use TLS";
+        }
         Throwable cause = failure.getCause();
         return cause == null ? Objects.requireNonNullElse(failure.getMessage(), "timed out") : describe(cause);
     }

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,9 +83,9 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
             channel.pipeline().remove(ReadTimeoutHandler.class);
             return route.handler().apply(query);
         }
-        return route.handler()
-                .apply(query)
-                .completeOnTimeout(Reply.text(503, "the node does not answer"), ANSWER_SECONDS, TimeUnit.SECONDS);
+        CompletableFuture<Reply> answer = route.handler().apply(query);
+        StatusClient.timeOut(answer, channel.eventLoop(), TimeUnit.SECONDS.toMillis(ANSWER_SECONDS));
+        return answer;
     }
 
     private boolean isOperator(Channel channel, FullHttpRequest request) {
@@ -109,6 +110,9 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static Reply failure(Throwable wrapped) {
         if (wrapped.getCause() instanceof BadInputException refusal) {
             return Reply.text(400, String.valueOf(refusal.getMessage()));
+        }
+        if (wrapped instanceof TimeoutException) {
+            return Reply.text(503, "the node does not answer");
         }
         LOG.warn("A status request failed", wrapped);
         return Reply.text(500, "failed; see the node's log");

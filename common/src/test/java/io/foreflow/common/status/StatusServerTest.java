@@ -8,6 +8,7 @@ import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -71,6 +73,28 @@ class StatusServerTest {
                     .toList();
             assertThat(answers).allSatisfy(CompletableFuture::join);
         }
+    }
+
+    /** The pause stands for the loading of classes, at the first request on a busy machine. */
+    @Test
+    void aServersOwnWorkIsNotHeldAgainstItsNode() {
+        Iterable<Integer> slowToWrite = () -> {
+            CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(2500, TimeUnit.MILLISECONDS))
+                    .join();
+            return List.of(1).iterator();
+        };
+        server.json("/api/cold", Runnable::run, () -> slowToWrite);
+        listen(Network.PLAIN, Optional.empty());
+        try (StatusClient client = new StatusClient(Network.PLAIN, Duration.ofMinutes(1))) {
+            assertThat(client.get(address, "/api/cold").join().body()).isEqualTo("[1]");
+        }
+    }
+
+    @Test
+    void anAnswerThatIsNotTlsIsNotDumped() {
+        assertThat(StatusClient.describe(
+                        new CompletionException(new NotSslRecordException("not an SSL/TLS record: 48545450"))))
+                .isEqualTo("what answers there does not use TLS");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.foreflow.agent.admin;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.type.TypeReference;
 import io.foreflow.agent.measure.Observation;
 import io.foreflow.common.Json;
 import io.foreflow.common.status.Reply;
@@ -18,7 +20,7 @@ public final class VerdictCommand implements Callable<Integer> {
     private Targets targets;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws InterruptedException, JsonProcessingException {
         try (StatusClient client = targets.newClient()) {
             List<RemoteAgent> agents = targets.resolve(client);
             List<RemoteAgent.Answer> answers = RemoteAgent.askEach(agents, agent -> agent.ask("/api/verdict"));
@@ -27,7 +29,8 @@ public final class VerdictCommand implements Callable<Integer> {
                 RemoteAgent.Answer answer = answers.get(i);
                 if (answer.page().isObject()) {
                     byHost.put(
-                            agents.get(i).name(), Json.MAPPER.convertValue(answer.page(), Observation.Summary.class));
+                            agents.get(i).name(),
+                            Json.readAnswer(answer.page().toString(), new TypeReference<Observation.Summary>() {}));
                 } else {
                     String why = answer.failure()
                             .map(failure -> "no answer (" + failure + ")")
