@@ -12,6 +12,8 @@ servers='org\.apache\.(spark\.deploy\.(worker\.Worker|ExternalShuffleService)|ha
 release=$(dirname -- "$(readlink -f -- "$0")")
 home=/opt/foreflow
 watch_seconds=10
+# Hosts may share the framework's directory.
+draft=$(uname -n).new
 
 fail() {
     echo "install: $1" >&2
@@ -41,18 +43,35 @@ require_java_for() {
         fail "the user $1 cannot run $java_home/bin/java; set JAVA_HOME to a Java that every user can read"
 }
 
-# settle FILE: gives FILE.new its name.
+# settle FILE: gives its draft that name.
 settle() {
-    sync "$1.new"
-    mv -f "$1.new" "$1"
+    sync "$1.$draft"
+    mv -f "$1.$draft" "$1"
 }
 
-# put FILE OPTION...: copies it to /etc/foreflow, with those options of install(1).
+# put FOLDER FILE OPTION...: copies it to /etc/foreflow, with those options of install(1).
 put() {
-    from=$1 to=/etc/foreflow/${1##*/}
-    shift
-    install -D "$@" "$from" "$to.new"
+    from=$1/$2 to=/etc/foreflow/$2
+    shift 2
+    install -D "$@" "$from" "$to.$draft"
     settle "$to"
+}
+
+is_public() {
+    case $1 in *.yaml | *.yml | *.json) return 0 ;; esac
+    grep -q 'BEGIN CERTIFICATE' "$1" && ! grep -q 'PRIVATE KEY' "$1"
+}
+
+# put_settings FOLDER FILE USER OTHER...: copies the settings, those others, and every file of the folder that the settings name.
+put_settings() {
+    folder=$1 settings=$2 owner=$3
+    shift 3
+    { printf '%s\n' "$@"; sed -E 's/(^|\s)#.*//' "$folder/$settings" | tr -s " \t\r,{}[]\"'" '\n'; } | sort -u | while read -r word; do
+        case $word in /* | *..*) continue ;; esac
+        [ -f "$folder/$word" ] || continue
+        if is_public "$folder/$word"; then put "$folder" "$word" -m 644; else put "$folder" "$word" -m 600 -o "$owner"; fi
+    done
+    put "$folder" "$settings" -m 644
 }
 
 # File by file, since an executor's option needs the hook's jar to be there at every moment.
@@ -74,10 +93,10 @@ copy_release() {
     echo "$home is now ${release##*/}."
 }
 
-# added_lines NEW OLD: the lines of the old unit's service whose keys the new one does not set, such as rights for tables.
+# added_lines NEW OLD: what the old unit's service adds to the new one's, such as rights for tables. Some keys are lists, and may be repeated.
 added_lines() {
     awk -F' *=' '
-        { sub(/^[ \t]+/, ""); key = $1 == "ExecStartPre" ? $0 : $1 }
+        { sub(/^[ \t]+/, ""); key = $1 ~ /^(Environment|ExecStartPre|ExecStopPost|ReadWritePaths|(State|Runtime)Directory)$/ ? $0 : $1 }
         NR == FNR { ours[key]; next }
         !continued && /^\[/ { section = $0 }
         !continued { keeps = section ~ /^\[Service]/ && /^[A-Za-z]+ *=/ && !(key in ours) &&
@@ -86,15 +105,16 @@ added_lines() {
         { continued = /\\$/ }' "$1" "$2"
 }
 
-# start NODE USER
+# start NODE USER LINE...
 start() {
-    name=foreflow-$1
+    name=foreflow-$1 runner=$2
     unit=/etc/systemd/system/$name.service
+    shift 2
+    ours=$(sed "s/^User=.*/User=$runner/" "$home/systemd/$name.service" && printf '%s\n' '' '[Service]' "Environment=\"JAVA_HOME=$java_home\"" "$@")
     {
-        sed "s/^User=.*/User=$2/" "$home/systemd/$name.service"
-        printf '\n[Service]\nEnvironment="JAVA_HOME=%s"\n' "$java_home"
-        [ ! -e "$unit" ] || added_lines "$home/systemd/$name.service" "$unit"
-    } >"$unit.new"
+        printf '%s\n' "$ours"
+        [ ! -e "$unit" ] || printf '%s\n' "$ours" | added_lines - "$unit"
+    } >"$unit.$draft"
     settle "$unit"
     systemctl daemon-reload
     systemctl enable --quiet "$name"
@@ -102,32 +122,60 @@ start() {
     started="$started $name"
 }
 
-# It cannot wait for a leader, since the other controllers may be installed after this one.
-watch_nodes() {
+# If one does not, it is left in $name.
+nodes_stay_up() {
     for _ in $(seq $((watch_seconds * 10))); do
         sleep 0.1
-        for name in $started; do
-            systemctl is-active --quiet "$name" || {
-                journalctl --unit "$name" --lines 10 --output cat >&2 || true
-                fail "$name does not stay up. Its log says why: journalctl -u $name"
-            }
-        done
+        for name in $started; do systemctl is-active --quiet "$name" || return 1; done
     done
+}
+
+# It cannot wait for a leader, since the other controllers may be installed after this one.
+# A sound agent restarts once, if the cluster gives it another number than it had.
+watch_nodes() {
+    nodes_stay_up || { sleep 2 && nodes_stay_up; } || {
+        journalctl --unit "$name" --lines 10 --output cat >&2 || true
+        fail "$name does not stay up. Its log says why: journalctl -u $name"
+    }
     for name in $started; do echo "Started $name, which has run for $watch_seconds s. Its log: journalctl -u $name"; done
 }
 
 # Jobs often run as the agent's user, so the authority's key has a user of its own.
 install_controller() {
-    put "$1/controller.yaml" -m 644
-    put "$1/authority.pem" -m 644
-    put "$1/authority.key" -m 600 -o foreflow
+    put_settings "$1" controller.yaml foreflow authority.pem authority.key
     start controller foreflow
 }
 
+# One a line.
+certificates_in() {
+    cat "$@" 2>/dev/null | tr -d '\r\n' | grep -o 'BEGIN CERTIFICATE-----[^-]*'
+}
+
+# A new cluster has other settings and another authority. A host that only missed a change of the authority has the same settings.
+is_for_another_cluster() {
+    ! cmp -s "$1/agent.yaml" /etc/foreflow/agent.yaml &&
+        known=$(certificates_in "$state/authority.pem") &&
+        offered=$(certificates_in "$1/token.pem" "$1/authority.pem") &&
+        ! echo "$offered" | grep -Fxq "$known"
+}
+
 install_agent() {
-    put "$1/agent.yaml" -m 644
-    [ ! -e "$1/token.pem" ] || put "$1/token.pem" -m 600 -o "$user"
-    start agent "$user"
+    state=$(setting state)
+    if [ -n "$state" ] && [ -e "$state/mode" ] && is_for_another_cluster "$1"; then
+        rm -f "$state/mode" "$state/trial"
+        echo "Dropped the mode that was set in this host's last cluster."
+    fi
+    put_settings "$1" agent.yaml "$user" token.pem
+    "$home/foreflow" agent --check-here --config /etc/foreflow/agent.yaml
+    # The agent's user may not make the hooks' directory, and /run is emptied at each boot.
+    set --
+    if [ ! -e "$meeting" ] && [ "$meeting" != /run/foreflow ]; then
+        case $meeting in
+        /run/* | /var/run/*) set -- "RuntimeDirectory=${meeting#*/run/}" ;;
+        /*) install -d -o "$user" "$meeting" ;;
+        esac
+    fi
+    start agent "$user" "$@"
 }
 
 # add_hook SCRIPT VARIABLE
@@ -139,9 +187,9 @@ add_hook() {
     ! grep -Fxqs "$line" "$script" || return 0
     # A line of the operator's own stays as it is.
     grep -Fqs "$guard" "$script" || ! grep -Eqs "^[^#]*$2=.*(javaagent:[^ ]*hook|foreflow['\"]? hook)" "$script" || return 0
-    if [ -e "$script" ]; then cp -af "$script" "$script.new"; else : >"$script.new"; fi
-    sed -i "/^if .* export $2=/s|\(-javaagent:$jar=\)[^\" ]*|\1$meeting|" "$script.new"
-    grep -q "^if .* export $2=.*-javaagent:$jar=" "$script.new" || printf '\n%s\n' "$line" >>"$script.new"
+    if [ -e "$script" ]; then cp -af "$script" "$script.$draft"; else : >"$script.$draft"; fi
+    sed -i "/^if .* export $2=/s|\(-javaagent:$jar=\)[^\" ]*|\1$meeting|" "$script.$draft"
+    grep -q "^if .* export $2=.*-javaagent:$jar=" "$script.$draft" || printf '\n%s\n' "$line" >>"$script.$draft"
     settle "$script"
     echo "Added the hook to $2 in $1, for the server's next start."
 }
@@ -176,7 +224,8 @@ while [ $# -gt 0 ]; do
     shift
 done
 
-# Everything is checked before anything is changed, but for the controller's user, whom a check needs.
+# Everything is checked before anything is changed, but for the controller's user, whom a check needs,
+# and the agent's credentials, which may be in /etc/foreflow already.
 [ -n "$controller$agent" ] || fail "$usage"
 [ "$(id -u)" = 0 ] || fail "run this as root"
 [ -d /run/systemd/system ] || fail "this machine does not run systemd; see \"By hand\" in docs/install.md"
@@ -184,8 +233,10 @@ done
 java=$(command -v "${JAVA_HOME:+$JAVA_HOME/bin/}java") && "$release/foreflow" --version >/dev/null ||
     fail "Foreflow needs Java 17 or newer, on PATH or at JAVA_HOME"
 java_home=$(dirname -- "$(dirname -- "$java")")
+printf '%s\n' "$("$home/foreflow" --version 2>/dev/null)" "$("$release/foreflow" --version)" | sort -VC ||
+    fail "$home is newer than this release. Run $home/install or, to go back, first move that link back"
 if [ -n "$controller" ]; then
-    "$release/foreflow" controller --check --config "$controller/controller.yaml"
+    "$release/foreflow" controller --check-here --config "$controller/controller.yaml"
     [ -s "$controller/authority.pem" ] && [ -s "$controller/authority.key" ] || fail "$controller lacks the authority's files; copy it again"
     id foreflow >/dev/null 2>&1 || useradd --system foreflow
     require_java_for foreflow
@@ -201,6 +252,7 @@ if [ -n "$agent" ]; then
     [ -z "$hook" ] || ! grep -Eqs '^\s*spark\.master[ =:	]+yarn' "$conf/spark-defaults.conf" ||
         fail "on YARN, give framework_conf Hadoop's directory, or give --no-hook"
     [ -n "$user" ] || user=$(for pid in $(find_servers); do stat -c %U "/proc/$pid"; done | sort -u)
+    [ -n "$user" ] || user=$(sed -n 's/^User=//p' /etc/systemd/system/foreflow-agent.service 2>/dev/null | tail -n 1)
     [ -n "$user" ] || fail "cannot tell who owns the shuffle files; give --user"
     id "$user" >/dev/null 2>&1 || fail "there is no user '$user'; name the owner of the shuffle files with --user"
     require_java_for "$user"

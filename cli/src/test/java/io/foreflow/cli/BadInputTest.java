@@ -29,6 +29,8 @@ class BadInputTest {
             drain --all --config DIR/file                 | systemctl restart foreflow-agent
             controller --check --config DIR/file          | spines
             agent --check --config DIR/joins.yaml         | has none of spark-defaults.conf
+            agent --check-here --config DIR/site.yaml     | cannot join without DIR/host.pem
+            controller --check-here --config DIR/far.yaml | replica.id
             mode observe --config DIR/joins.yaml --certs DIR | give --all or --host
             night --controllers 0.0.0.0                 | 0.0.0.0:7602 is not a loopback address, so give --certs
             night --config DIR/joins.yaml                 | 0.0.0.0:7602 is not a loopback address, so give --certs
@@ -40,6 +42,12 @@ class BadInputTest {
         Files.writeString(
                 directory.resolve("joins.yaml"),
                 "{join: {token: file}, controllers: ['0.0.0.0:7600'], framework_conf: ., state: state, status: 7612}");
+        Files.writeString(
+                directory.resolve("site.yaml"),
+                "{join: {site: {authority: file, certificate: host.pem, key: file}}, controllers: [7600], framework: {disks: [.]}, state: state}");
+        Files.writeString(
+                directory.resolve("far.yaml"),
+                "{topology: file, listen: 7600, replica: {peers: [7601, 7611, 7621], directory: log}}");
         Authority.in(directory).issue(NodeId.OPERATOR);
         String[] args = Arrays.stream(line.split(" "))
                 .map(word -> word.replace("DIR", directory.toString()))

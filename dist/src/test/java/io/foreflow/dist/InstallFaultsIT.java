@@ -97,6 +97,79 @@ class InstallFaultsIT {
                 .doesNotContain("/run/foreflow");
     }
 
+    @Test
+    void itCopiesWhatTheSettingsNameAndKeepsKeysPrivate() throws Exception {
+        assertThat(onHost("""
+                        echo 'join: {site: {authority: ca.pem, key: "tls/host.key"}} # not stray' >>agent/agent.yaml
+                        printf 'topology: topology.yaml\\r\\n' >>controller/controller.yaml; touch controller/topology.yaml
+                        mkdir agent/tls; echo BEGIN CERTIFICATE | tee agent/ca.pem agent/stray >agent/tls/host.key
+                        echo BEGIN PRIVATE KEY >>agent/tls/host.key
+                        foreflow-test/install --user foreflow controller agent; find /etc/foreflow -type f -printf '%P %m\\n'
+                        """))
+                .contains("ca.pem 644", "tls/host.key 600", "topology.yaml 644", "authority.key 600")
+                .doesNotContain("stray");
+    }
+
+    @Test
+    void aNodeMayRestartOnceAsARenumberedAgentDoes() throws Exception {
+        assertThat(onHost("""
+                        touch away; stand_in systemctl '[ $1 != is-active ] || ! rm away 2>/dev/null'
+                        put_in; starts SPARK_WORKER_OPTS
+                        """)).endsWith("hooked\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NEW, 'mode: observe', ''", "OLD, 'mode: observe', mode trial", "NEW, '', mode trial"})
+    void onlyANewClusterEndsAnOperatorsMode(String authority, String setting, String left) throws Exception {
+        assertThat(onHost("""
+                        pem() { printf -- '-----BEGIN CERTIFICATE-----\\nALIKE\\n%%s\\n-----END CERTIFICATE-----\\n' "$@"; }
+                        echo 'state: /opt/state' >>agent/agent.yaml; put_in
+                        mkdir /opt/state; touch /opt/state/mode /opt/state/trial; pem OLDER OLD >/opt/state/authority.pem
+                        pem TOKEN %s >agent/token.pem; printf '%s' >>agent/agent.yaml
+                        foreflow-test/install --user foreflow agent; echo "left: $(ls /opt/state | grep -v pem | xargs)."
+                        """.formatted(authority, setting))).endsWith("left: " + left + ".\n");
+    }
+
+    @Test
+    void theManualsUpgradeRenewsTheUnitsAndKeepsTheirUser() throws Exception {
+        String command = "/opt/foreflow/install --no-hook /etc/foreflow";
+        assertThat(Path.of("../docs/upgrading.md")).content().contains(command);
+        assertThat(onHost(
+                        "sha256sum foreflow-test/install | sed 's|foreflow-test/||' >>foreflow-test/SHA256SUMS; put_in; "
+                                + command + "; cat /etc/systemd/system/foreflow-agent.service"))
+                .contains("\nUser=spark\n", "JAVA_HOME");
+    }
+
+    @Test
+    void aUnitKeepsWhatWasAddedToItsListsAndMakesTheHooksDirectory() throws Exception {
+        assertThat(onHost("""
+                        echo 'hook: /run/hooks' >>agent/agent.yaml; put_in
+                        sed -i '/^ExecStart=/a ReadWritePaths=/data' /etc/systemd/system/foreflow-controller.service
+                        put_in; put_in; cat /etc/systemd/system/*
+                        """))
+                .containsOnlyOnce("\nReadWritePaths=/data\n")
+                .containsOnlyOnce("\nReadWritePaths=/tmp")
+                .containsOnlyOnce("\nRuntimeDirectory=hooks\n");
+    }
+
+    @Test
+    void anOlderReleasesFolderDoesNotUndoAnUpgrade() throws Exception {
+        assertThat(onHost("""
+                        version() { (cd foreflow-test; printf '#!/bin/sh\\necho foreflow %s\\n' $1 >foreflow; sha256sum foreflow agent/* systemd/* >SHA256SUMS); }
+                        version 1.9.0; put_in; version 1.10.0; put_in; version 1.9.0
+                        put_in || /opt/foreflow/foreflow
+                        """)).contains("newer than this").endsWith("\nforeflow 1.10.0\n");
+    }
+
+    @Test
+    void hostsThatShareTheFrameworksDirectoryLeaveEachOthersDraftsAlone() throws Exception {
+        assertThat(onHost("""
+                        touch first; stand_in uname 'echo ${HOST:-one}'
+                        stand_in sync 'case $1 in /opt/conf/*) ! rm first 2>/dev/null || HOST=two foreflow-test/install --user spark agent ;; esac'
+                        put_in; starts SPARK_WORKER_OPTS; starts SPARK_SHUFFLE_OPTS
+                        """)).endsWith("hooked\nhooked\n");
+    }
+
     private String onHost(String script) throws Exception {
         Namespaces namespaces = new Namespaces(work);
         namespaces.assumeAvailable();

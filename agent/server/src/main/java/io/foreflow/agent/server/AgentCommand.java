@@ -1,15 +1,19 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.process.Watchdog;
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.Spool;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.linux.Libc;
+import io.foreflow.protocol.roster.JoinSettings;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -26,13 +30,34 @@ public final class AgentCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only check the settings, and that they lead to the framework's disks.")
     private boolean checks;
 
+    @Option(
+            names = "--check-here",
+            description = "The same, and that this host has joined or has the files to join with.")
+    private boolean checksHere;
+
     @Override
     public Integer call() throws InterruptedException {
-        if (checks) {
-            SettingsFile.read(file.toAbsolutePath(), AgentConfig.class).value().findFramework();
+        if (checks || checksHere) {
+            AgentConfig config =
+                    SettingsFile.read(file.toAbsolutePath(), AgentConfig.class).value();
+            config.findFramework();
+            if (checksHere && config.awaitsJoining()) {
+                requireCredentials(config.join().orElseThrow());
+            }
             return 0;
         }
         return run(file);
+    }
+
+    private static void requireCredentials(JoinSettings join) {
+        join.site()
+                .map(site -> Stream.of(site.authority(), site.certificate(), site.key()))
+                .orElseGet(join.token()::stream)
+                .filter(Files::notExists)
+                .findFirst()
+                .ifPresent(missing -> {
+                    throw new BadInputException("this host cannot join without " + missing);
+                });
     }
 
     /** Returns the exit status, once the agent has stopped. */

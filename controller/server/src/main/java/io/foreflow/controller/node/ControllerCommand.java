@@ -17,14 +17,17 @@ public final class ControllerCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only check the settings, and that the directory fits them.")
     private boolean checks;
 
+    @Option(names = "--check-here", description = "The same, and that this machine is among the peers.")
+    private boolean checksHere;
+
     /** A replica that cannot go on exits, so that the others elect a leader and its supervisor may start it again. */
     @Override
     public Integer call() throws InterruptedException {
         Spool.installForLog();
         ControllerConfig config =
                 SettingsFile.read(file, ControllerConfig.class).value();
-        if (checks) {
-            config.replica().checkDirectory();
+        if (checks || checksHere) {
+            (checksHere ? config.replica().onThisMachine() : config.replica()).checkDirectory();
             return 0;
         }
         ReloadedJobSetup jobs = new ReloadedJobSetup(file, config);
