@@ -157,8 +157,9 @@ public final class FrameworkConf {
     public Optional<String> forWorker(String key) {
         return optionsWith(key, serviceVariable(), "SPARK_DAEMON_JAVA_OPTS")
                 .findFirst()
-                .filter(options -> options.doubt().isEmpty())
-                .map(options -> lastValue(key, options.text()));
+                .flatMap(options ->
+                        Optional.of(lastValue(key, options.text())).filter(lastValue(key, options.certain())::equals))
+                .filter(value -> !value.matches(".*[$`].*"));
     }
 
     /** Of several, the JVM takes the last. Empty if there is none. */
@@ -177,18 +178,22 @@ public final class FrameworkConf {
         return site.texts();
     }
 
-    /** Takes each local directory for a disk. Logs only help, so it does without those that it cannot find. */
     public FrameworkSettings toSettings() {
-        List<Path> logs = List.of();
-        try {
-            logs = logs();
-        } catch (BadInputException e) {
-            LOG.warn("No task logs are watched. {}", e.getMessage());
-        }
-        return new FrameworkSettings(framework, disks(), logs);
+        return new FrameworkSettings(framework, disks(), logsIfKnown());
     }
 
-    private List<Path> disks() {
+    /** Logs only help, so it does without those that it cannot find. */
+    List<Path> logsIfKnown() {
+        try {
+            return logs();
+        } catch (BadInputException e) {
+            LOG.warn("No task logs are watched. {}", e.getMessage());
+            return List.of();
+        }
+    }
+
+    /** Takes each local directory for a disk. */
+    List<Path> disks() {
         String keys =
                 framework == Framework.SPARK ? "SPARK_LOCAL_DIRS or spark.local.dir" : "yarn.nodemanager.local-dirs";
         Optional<Value> value = framework == Framework.SPARK

@@ -138,13 +138,15 @@ final class ShellVariables {
             // Options are usually added a line at a time.
             boolean adds = !assignment.group(2).isEmpty()
                     || (!plain && assignment.group(3).matches("(?s).*\\$\\{?" + name + "\\b.*"));
-            String before = adds ? get(name).map(value -> value.text() + " ").orElse("") : "";
+            Optional<Value> before = get(name).filter(value -> adds);
+            String text = plain ? assignment.group(3) : expand(assignment.group(3), name);
             values.put(
                     name,
                     new Value(
-                            before + (plain ? assignment.group(3) : expand(assignment.group(3), name)),
+                            before.map(value -> value.text() + " ").orElse("") + text,
                             where,
-                            plain ? doubt : "depends on a variable or an expansion"));
+                            plain ? doubt : "depends on a variable or an expansion",
+                            before.map(value -> value.certain() + " ").orElse("") + (doubt.isEmpty() ? text : "")));
         }
     }
 }

@@ -12,7 +12,7 @@ final class DataNodeChecks {
     private DataNodeChecks() {}
 
     /** @param status what the running agent says, or a missing node */
-    static void run(FrameworkConf conf, JsonNode status, Findings findings) {
+    static void run(FrameworkConf conf, JsonNode status, FileChecks files, Findings findings) {
         boolean isSet = HookChecks.loadsHook(conf.dataNodeOptions());
         boolean isConnected = status.at("/hook/servers").findValues("serving").stream()
                 .flatMap(JsonNode::valueStream)
@@ -26,12 +26,8 @@ final class DataNodeChecks {
             findings.note("the DataNode has no hook, so tables are not scheduled", "see docs/tables.md");
         }
         if (isSet || isConnected) {
-            directories.forEach(directory -> FileChecks.checkReadable(
-                    directory,
-                    "DataNode's directory",
-                    Level.WARN,
-                    "let the agent in, as docs/tables.md says",
-                    findings));
+            directories.forEach(directory -> files.checkReadable(
+                    directory, "DataNode's directory", Level.WARN, "let the agent in, as docs/tables.md says"));
         }
     }
 }

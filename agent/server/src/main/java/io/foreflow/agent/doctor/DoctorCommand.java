@@ -1,6 +1,7 @@
 package io.foreflow.agent.doctor;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.frameworks.Framework;
@@ -49,11 +50,11 @@ public final class DoctorCommand implements Callable<Integer> {
     private static Findings examineNewcomer(AgentConfig config, FileChecks.Kernel kernel) {
         Findings findings = new Findings();
         config.controllers().forEach(new PortChecks(config, findings)::checkController);
-        new FileChecks(findings, kernel).run(config.findFramework(), config);
+        new FileChecks(findings, kernel, MissingNode.getInstance()).run(config.findFramework(), config);
         findings.fail(
                 "this host has not joined the cluster, or this user cannot read "
                         + config.state().orElseThrow(),
-                "read in the agent's log why it waits");
+                "read in the agent's log why it waits. If files there were deleted while it ran, restart it");
         return findings;
     }
 
@@ -65,12 +66,13 @@ public final class DoctorCommand implements Callable<Integer> {
         markChecks.checkExpiry(config.hook());
         markChecks.run();
         FrameworkSettings framework = config.findFramework();
-        FileChecks fileChecks = new FileChecks(findings, kernel);
+        RunningAgent agent = new RunningAgent(config, findings);
+        FileChecks fileChecks = new FileChecks(findings, kernel, agent.ask("/api/access"));
         fileChecks.run(framework, config);
         config.tls().ifPresent(files -> new CertificateChecks(config.join().isPresent())
                 .run(files, new NodeId(NodeId.Role.AGENT, config.host()), config.controllers(), now, findings));
         Optional<FrameworkConf> conf = config.readFrameworkConf();
-        JsonNode status = new RunningAgent(config, findings).ask("/api/status");
+        JsonNode status = agent.ask("/api/status");
         if (status.isMissingNode()) {
             // A service manager may make it only as the agent starts.
             fileChecks.checkWritable(config.hook(), Level.WARN);
@@ -79,6 +81,7 @@ public final class DoctorCommand implements Callable<Integer> {
                 .ifPresentOrElse(
                         log -> ServiceLogChecks.run(log, framework, status, findings),
                         () -> new HookChecks(config.hook().toFile(), status, findings).run(conf));
+        conf.ifPresent(found -> DataNodeChecks.run(found, status, fileChecks, findings));
         if (conf.isEmpty()) {
             findings.warn("the framework's settings were not checked", "set 'framework_conf'");
         }

@@ -1,24 +1,29 @@
 package io.foreflow.agent.doctor;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.files.BlockDevice;
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.DirectoryAccess;
 import io.foreflow.agent.server.StateDirectory;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DiskAccess;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Optional;
 
-/** Checks that the framework's directories can be read and watched, as the user who runs it. */
-record FileChecks(Findings findings, Kernel kernel) {
+/**
+ * Checks that the framework's directories can be read and watched.
+ *
+ * @param agentsAccess what the running agent finds closed. Where it says nothing, the rights of this process stand in
+ */
+record FileChecks(Findings findings, Kernel kernel, JsonNode agentsAccess) {
     /** Each of a Spark executor's directories has 64 subdirectories to watch. This allows for 64 executors. */
     static final long WATCHES_PER_DISK = 64 * 65;
 
@@ -38,12 +43,12 @@ record FileChecks(Findings findings, Kernel kernel) {
     void run(FrameworkSettings framework, AgentConfig config) {
         Map<Object, Path> byDevice = new HashMap<>();
         for (Path disk : framework.disks()) {
-            if (checkReadable(disk, "disk", Level.FAIL, ACCESS, findings)) {
+            if (checkReadable(disk, "disk", Level.FAIL, ACCESS)) {
                 checkOwnDevice(disk, byDevice);
                 checkFileSystem(disk);
             }
         }
-        framework.logs().forEach(logs -> checkReadable(logs, "log directory", Level.WARN, ACCESS, findings));
+        framework.logs().forEach(logs -> checkReadable(logs, "log directory", Level.WARN, ACCESS));
         if (framework.logs().isEmpty()) {
             findings.warn("no task logs are watched, so reducers are seen late", "set 'framework.logs'");
         }
@@ -87,20 +92,14 @@ record FileChecks(Findings findings, Kernel kernel) {
         }
     }
 
-    /** Frameworks make their subdirectories private, so the first level is tried too. */
-    static boolean checkReadable(Path directory, String what, Level level, String access, Findings findings) {
+    boolean checkReadable(Path directory, String what, Level level, String access) {
         try {
             DiskAccess.inTime(() -> {
                         // The first call only notes how far the device has got.
                         BlockDevice device = new BlockDevice(directory);
                         device.awaitProgress();
                         device.awaitProgress();
-                        try (Stream<Path> listing = Files.list(directory)) {
-                            return listing.filter(entry -> Files.isDirectory(entry)
-                                            && !entry.endsWith("lost+found")
-                                            && isClosed(entry))
-                                    .findFirst();
-                        }
+                        return findClosed(directory.toAbsolutePath().normalize());
                     })
                     .ifPresentOrElse(
                             closed -> findings.warn("cannot read " + closed, access),
@@ -115,15 +114,15 @@ record FileChecks(Findings findings, Kernel kernel) {
         }
     }
 
-    /** Only opening shows it, since access(2), which {@link Files#isReadable} asks, ignores capabilities. */
-    private static boolean isClosed(Path directory) {
-        try {
-            FileChannel.open(directory).close();
-            return false;
-        } catch (IOException e) {
-            // A job may have ended since the listing.
-            return !(e instanceof NoSuchFileException);
+    private Optional<Path> findClosed(Path directory) throws IOException {
+        JsonNode told = agentsAccess.path(directory.toString());
+        Optional<Path> closed = told.isTextual()
+                ? Optional.of(told.asText()).filter(path -> !path.isEmpty()).map(Path::of)
+                : DirectoryAccess.findClosed(directory);
+        if (closed.equals(Optional.of(directory))) {
+            throw new AccessDeniedException(directory.toString());
         }
+        return closed;
     }
 
     private void checkOwnDevice(Path disk, Map<Object, Path> byDevice) {

@@ -31,7 +31,6 @@ record HookChecks(File directory, JsonNode status, Findings findings) {
         } else if (status.has("mode")) {
             findings.fail("the running agent takes no hooks", "restart it from this release");
         }
-        conf.ifPresent(found -> DataNodeChecks.run(found, status, findings));
     }
 
     static boolean loadsHook(String options) {

@@ -74,7 +74,7 @@ record PortChecks(AgentConfig config, Findings findings) {
         } catch (IOException e) {
             findings.fail(
                     "cannot listen on " + status + ": " + e.getMessage(),
-                    "give 'status' a free port at an address of this machine");
+                    "free that port, or give 'status' an address of this machine and a port that is free on every host, in every host's file");
         }
     }
 

@@ -16,6 +16,7 @@ import io.foreflow.common.status.StatusClient;
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -28,14 +29,24 @@ record RunningAgent(AgentConfig config, Findings findings) {
 
     private static final long LEASE_POLL_MILLIS = 500;
 
+    /** An agent says this itself when its loop is late. */
+    private static final int LATE = 503;
+
+    private static final int LATE_TRIES = 3;
+
     /** Returns whether an agent answers, or has been found dead or hung. */
     boolean check() {
-        JsonNode status;
+        Optional<Reply> reply;
         try {
-            status = fetch("/api/status");
+            reply = fetch("/api/status");
         } catch (CompletionException silence) {
             return hasRunHere() && explain(silence);
         }
+        if (reply.filter(answer -> answer.code() == LATE).isPresent()) {
+            reportHung();
+            return true;
+        }
+        JsonNode status = parse(reply);
         if (!status.has("mode")) {
             return false;
         }
@@ -73,9 +84,7 @@ record RunningAgent(AgentConfig config, Findings findings) {
     /** Any other failure, such as a bad certificate, has a check of its own. */
     private boolean explain(CompletionException silence) {
         if (silence.getCause() instanceof TimeoutException || silence.getCause() instanceof ConnectTimeoutException) {
-            findings.fail(
-                    "the agent does not answer at " + config.status().orElseThrow(),
-                    "restart it, as by 'systemctl restart foreflow-agent', and read its log");
+            reportHung();
         } else if (silence.getCause() instanceof ConnectException) {
             findings.fail(
                     "the agent is not running, so this host's fetches get no help",
@@ -84,6 +93,12 @@ record RunningAgent(AgentConfig config, Findings findings) {
             return false;
         }
         return true;
+    }
+
+    private void reportHung() {
+        findings.fail(
+                "the agent does not answer at " + config.status().orElseThrow(),
+                "restart it, as by 'systemctl restart foreflow-agent', and read its log");
     }
 
     private void compare(String subject, List<String> inFiles, Level level) {
@@ -113,20 +128,37 @@ record RunningAgent(AgentConfig config, Findings findings) {
     /** A null node for a page that the agent does not have, and a missing one if it gives no answer. */
     JsonNode ask(String path) {
         try {
-            return fetch(path);
+            return parse(fetch(path));
         } catch (CompletionException e) {
             return MissingNode.getInstance();
         }
     }
 
-    private JsonNode fetch(String path) {
+    private Optional<Reply> fetch(String path) {
         if (config.status().isEmpty()) {
-            return MissingNode.getInstance();
+            return Optional.empty();
         }
         try (StatusClient client = new StatusClient(Network.of(config.tls()))) {
-            Reply reply = client.get(config.status().get(), path).join();
-            return reply.code() == Reply.NOT_FOUND ? NullNode.getInstance() : Json.MAPPER.readTree(reply.body());
-        } catch (JsonProcessingException | BadInputException e) {
+            for (int tries = 1; ; tries++) {
+                Reply reply = client.get(config.status().get(), path).join();
+                if (reply.code() != LATE || tries == LATE_TRIES) {
+                    return Optional.of(reply);
+                }
+            }
+        } catch (BadInputException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static JsonNode parse(Optional<Reply> reply) {
+        if (reply.isEmpty()) {
+            return MissingNode.getInstance();
+        }
+        try {
+            return reply.get().code() == Reply.NOT_FOUND
+                    ? NullNode.getInstance()
+                    : Json.MAPPER.readTree(reply.get().body());
+        } catch (JsonProcessingException e) {
             return MissingNode.getInstance();
         }
     }

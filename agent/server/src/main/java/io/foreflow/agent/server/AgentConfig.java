@@ -1,6 +1,7 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.conf.FrameworkSection;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.session.Mode;
@@ -32,8 +33,8 @@ public record AgentConfig(
         @Setting("The framework's configuration directory, from which its disks and logs are found.")
         Optional<Path> frameworkConf,
 
-        @Setting("The framework's disks and logs, where 'framework_conf' does not give them.")
-        Optional<FrameworkSettings> framework,
+        @Setting("Each key here replaces what 'framework_conf' gives for it.")
+        Optional<FrameworkSection> framework,
 
         // It keeps most of the hook's gain with no jar in the service. It is off because the service must first be told
         // to write
@@ -88,8 +89,8 @@ public record AgentConfig(
         if (join.isPresent() && (state.isEmpty() || controllers.isEmpty())) {
             throw new IllegalArgumentException("'join' needs the keys 'controllers' and 'state'");
         }
-        if (framework.isEmpty() && frameworkConf.isEmpty()) {
-            throw new IllegalArgumentException("the file needs the key 'framework_conf' or 'framework'");
+        if (framework.flatMap(FrameworkSection::disks).isEmpty() && frameworkConf.isEmpty()) {
+            throw new IllegalArgumentException("the file needs the key 'framework_conf' or 'framework.disks'");
         }
     }
 
@@ -150,12 +151,15 @@ public record AgentConfig(
     }
 
     public Optional<FrameworkConf> readFrameworkConf() {
-        return frameworkConf.map(directory -> FrameworkConf.read(directory, framework.map(FrameworkSettings::name)));
+        return frameworkConf.map(directory -> framework
+                .map(section -> section.read(directory))
+                .orElseGet(() -> FrameworkConf.read(directory, Optional.empty())));
     }
 
     /** May read the framework's files. */
     public FrameworkSettings findFramework() {
-        return framework.orElseGet(() -> FrameworkConf.read(frameworkConf.orElseThrow(), Optional.empty())
-                .toSettings());
+        return framework
+                .map(section -> section.completeFrom(frameworkConf))
+                .orElseGet(() -> readFrameworkConf().orElseThrow().toSettings());
     }
 }

@@ -4,8 +4,10 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.status.StatusServer;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Opens the agent's status port, and reads the parameters of operators' commands. */
@@ -22,7 +24,11 @@ final class StatusPort {
                 .ifPresent(state -> problems.keepTrying(
                         "Operators' commands are refused", () -> token.getAndSet(Optional.of(state.ensureToken()))));
         server.json("/api/problems", Runnable::run, problems::list)
-                .json("/api/controllers", Runnable::run, config::describeControllers);
+                .json("/api/controllers", Runnable::run, config::describeControllers)
+                .json(
+                        "/api/access",
+                        Executors.newSingleThreadExecutor(new DefaultThreadFactory("access", true)),
+                        () -> DirectoryAccess.survey(config));
         config.status()
                 .ifPresent(address -> problems.keepTrying(
                         "There is no status port",

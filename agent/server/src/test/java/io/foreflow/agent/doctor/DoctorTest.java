@@ -3,6 +3,8 @@ package io.foreflow.agent.doctor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.agent.frameworks.Framework;
+import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostFiles;
 import io.foreflow.common.authority.Authority;
@@ -15,12 +17,14 @@ import io.foreflow.common.status.StatusServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -191,7 +195,8 @@ class DoctorTest {
 
     @Test
     void namesWhatFollowingTheServicesLogLacks() throws IOException {
-        assertThat(problems("service_log: sent.log\nframework: {disks: [disk]}").toString())
+        assertThat(problems("service_log: sent.log\nframework: {disks: [disk], logs: []}")
+                        .toString())
                 .contains("FAIL without the executors' logs", "sent.log, is not there");
 
         host.write("sent.log", "");
@@ -205,6 +210,62 @@ class DoctorTest {
                 hosts: [{name: a, address: 127.0.0.1, rack: 0}, {name: b, address: 127.0.0.1, rack: 0}]""");
         host.write("state/mode", "");
         assertProblems("history: agent.yaml/history", "a and b have one address", "state/mode", "cannot write to");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'{logs: [work]}'", "'{logs: [work], disks: [disk]}'"})
+    void theFixForUnknownLogsKeepsWhatYarnsFilesSay(String section) throws IOException {
+        Files.delete(host.directory.resolve("conf/spark-env.sh"));
+        Files.delete(host.directory.resolve("conf/spark-defaults.conf"));
+        host.write(
+                "conf/yarn-site.xml",
+                "<configuration><property name='yarn.nodemanager.local-dirs' value='%s/disk'/></configuration>"
+                        .formatted(host.directory));
+        host.write("conf/yarn-env.sh", "YARN_NODEMANAGER_OPTS=\"$(foreflow hook)\"");
+        assertProblems("", "set 'framework.logs'");
+
+        assertProblems("framework: " + section);
+        assertThat(SettingsFile.read(host.directory.resolve("agent.yaml"), AgentConfig.class)
+                        .value()
+                        .findFramework())
+                .isEqualTo(new FrameworkSettings(
+                        Framework.YARN,
+                        List.of(host.directory.resolve("disk")),
+                        List.of(host.directory.resolve("work"))));
+    }
+
+    @Test
+    void goesByTheRightsOfTheRunningAgentAndNotByItsOwn() throws IOException {
+        Path work = host.directory.resolve("work");
+        // Not even root can list a file.
+        Path blocks = host.write("blocks", "");
+        host.write(
+                "conf/hdfs-site.xml",
+                "<configuration><property name='dfs.datanode.data.dir' value='%s'/></configuration>".formatted(blocks));
+        host.write("conf/hadoop-env.sh", "HDFS_DATANODE_OPTS=\"$(foreflow hook)\"");
+        assertProblems("", "cannot read the DataNode's directory");
+        try (StatusServer agent = new StatusServer()
+                .json("/api/status", Runnable::run, () -> Map.of("mode", "active", "host", 0))
+                .json("/api/access", Runnable::run, () -> Map.of(blocks.toString(), "", work.toString(), work + "/app"))
+                .listen(Optional.of(Address.loopback(host.statusPort)), Network.PLAIN, Optional.empty())) {
+            assertProblems("", "WARN cannot read " + work + "/app", "takes no hooks");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, takes no hooks", "99, FAIL the agent does not answer"})
+    void anAgentThatIsSlowToAnswerIsNoStrangerOnItsPort(int lateAnswers, String problem) throws IOException {
+        AtomicInteger asked = new AtomicInteger();
+        try (StatusServer agent = new StatusServer()
+                .get(
+                        "/api/status",
+                        Runnable::run,
+                        query -> asked.incrementAndGet() <= lateAnswers
+                                ? Reply.text(503, "the node does not answer")
+                                : Reply.json(Map.of("mode", "active", "host", 0)))
+                .listen(Optional.of(Address.loopback(host.statusPort)), Network.PLAIN, Optional.empty())) {
+            assertProblems("", problem);
+        }
     }
 
     private void assertProblems(String moreKeys, String... expected) throws IOException {

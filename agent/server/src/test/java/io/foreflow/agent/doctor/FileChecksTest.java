@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.process.ChildJvm;
@@ -23,7 +24,8 @@ class FileChecksTest {
 
     public static void main(String[] arguments) {
         Findings findings = new Findings();
-        FileChecks.checkReadable(Path.of(arguments[0]), "disk", Level.FAIL, "ask", findings);
+        new FileChecks(findings, FileChecks.Kernel.RUNNING, MissingNode.getInstance())
+                .checkReadable(Path.of(arguments[0]), "disk", Level.FAIL, "ask");
         findings.all().forEach(finding -> System.out.println(finding.text()));
         FrameworkConf conf = FrameworkConf.read(Path.of(arguments[0], "private"), Optional.empty());
         System.out.println("has a service: " + conf.hasShuffleService());

@@ -206,6 +206,20 @@ class HookChecksTest {
         assertProblems("FAIL Spark's executors fetch from port " + host.port);
     }
 
+    @Test
+    void linesThatAddToTheWorkersOptionsHideOnlyAPortThatTheyMayChange() throws IOException {
+        String port = "export SPARK_WORKER_OPTS=\"$SPARK_WORKER_OPTS -Dspark.shuffle.service.port=%s\"\n";
+        String hook = "if [ -r x ]; then export SPARK_WORKER_OPTS=\"${SPARK_WORKER_OPTS:-} " + option + "\"; fi\n";
+        spark("SPARK_WORKER_OPTS=-Dspark.shuffle.service.port=7338\n" + hook, SERVICE);
+        assertProblems("its shuffle service has port 7338");
+        spark(hook + port.formatted(7339), SERVICE);
+        assertProblems("its shuffle service has port 7339");
+        spark(port.formatted(7338) + hook + "[ -e x ] && " + port.formatted(7339), SERVICE);
+        assertProblems();
+        spark(port.formatted("$PORT") + hook, SERVICE);
+        assertProblems();
+    }
+
     private static HookStatus.Server server(boolean trusted, HookStatus.Aside... asides) {
         return new HookStatus.Server(1, 1, trusted, List.of("spark 4.0.0"), List.of(asides));
     }

@@ -49,6 +49,8 @@ class AgentCommandIT {
         assertThat(agent.get("/api/disks"))
                 .contains(host.directory.resolve("disk").toString());
 
+        assertThat(agent.get("/api/access")).contains("\"" + host.directory.resolve("disk") + "\":\"\"");
+
         hook.says().stoodAside("spark", true, "an error");
         SOON.until(() -> agent.get("/metrics")
                 .contains("foreflow_agent_hook_stood_aside{framework=\"spark\",wholly=\"true\",why=\"an error\"} 1"));
