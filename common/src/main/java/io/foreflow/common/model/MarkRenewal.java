@@ -7,11 +7,11 @@ import java.nio.ByteBuffer;
  *
  * @param sentNanos by the host's monotonic clock, for a reader that gets it later than the kernel would
  */
-public record MarkRenewal(int serverPort, int clientPort, int millis, long sentNanos) {
-    public static final int BYTES = 3 * Character.BYTES + Long.BYTES;
+public record MarkRenewal(int serverPort, int clientPort, int millis, int dscp, long sentNanos) {
+    public static final int BYTES = 4 * Character.BYTES + Long.BYTES;
 
     public static MarkRenewal read(ByteBuffer in) {
-        return new MarkRenewal(in.getChar(), in.getChar(), in.getChar(), in.getLong());
+        return new MarkRenewal(in.getChar(), in.getChar(), in.getChar(), in.getChar(), in.getLong());
     }
 
     public byte[] bytes() {
@@ -19,6 +19,7 @@ public record MarkRenewal(int serverPort, int clientPort, int millis, long sentN
                 .putChar((char) serverPort)
                 .putChar((char) clientPort)
                 .putChar((char) millis)
+                .putChar((char) dscp)
                 .putLong(sentNanos)
                 .array();
     }

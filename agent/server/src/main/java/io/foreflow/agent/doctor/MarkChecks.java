@@ -59,8 +59,18 @@ record MarkChecks(Topology topology, int host, Findings findings) {
         boolean marks = host < topology.hosts().size()
                 && CodePoints.of(topology).isPresent()
                 && !ownAddress().startsWith("127.");
-        if (marks && !agentsUser(hookDirectory).equals("root") && !new MarkExpiry().works()) {
+        if (marks && !new MarkExpiry().works() && !(agentsUser(hookDirectory).equals("root") && mayRootLoadRules())) {
             findings.warn("nothing is steered, since Linux lacks the rules that end marks", MarkExpiry.FIX);
+        }
+    }
+
+    /** Only root can find out. */
+    private static boolean mayRootLoadRules() {
+        try {
+            MarkExpiry.checkLoadable();
+            return true;
+        } catch (IOException refused) {
+            return !System.getProperty("user.name").equals("root");
         }
     }
 

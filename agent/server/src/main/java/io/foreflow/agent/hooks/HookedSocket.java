@@ -7,6 +7,7 @@ import io.foreflow.common.model.Steering;
 import io.foreflow.hook.protocol.Events;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 
@@ -26,6 +27,7 @@ final class HookedSocket implements SocketMarks.Socket {
 
     private Optional<SocketMarks.Mark> mark = Optional.empty();
     private long orderedNanos;
+    private long expiresNanos;
     private int confirmed;
     /** A paused server still has its old mark, which a new leader's lease must not bring back. */
     private boolean awaitsUnmarking;
@@ -70,13 +72,17 @@ final class HookedSocket implements SocketMarks.Socket {
     }
 
     @Override
-    public boolean renewMark() {
-        return !awaitsUnmarking && paths.renewMark(server, client, clockNanos.getAsLong());
+    public boolean renewMark(int dscp) {
+        long nowNanos = clockNanos.getAsLong();
+        int millis = paths.marksMillis(nowNanos);
+        expiresNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+        return !awaitsUnmarking && paths.renewMark(server, client, millis, dscp);
     }
 
     @Override
     public boolean isMarked() {
-        return confirmed > 0 || clockNanos.getAsLong() - orderedNanos < CONFIRMATION_NANOS;
+        long nowNanos = clockNanos.getAsLong();
+        return nowNanos - expiresNanos <= 0 && (confirmed > 0 || nowNanos - orderedNanos < CONFIRMATION_NANOS);
     }
 
     /** Nobody would notice a stall of a socket that the agent cannot see, as in a container's own network. */

@@ -83,8 +83,8 @@ public final class Paths {
     }
 
     /** Fails once either host has left the topology, and where the kernel would not end the mark. */
-    boolean renewMark(InetSocketAddress server, InetSocketAddress client, long nowNanos) {
-        return isServing && marksTo(hostOf(client)).isPresent() && expiry.renew(server, client, marksMillis(nowNanos));
+    boolean renewMark(InetSocketAddress server, InetSocketAddress client, int millis, int dscp) {
+        return isServing && marksTo(hostOf(client)).isPresent() && expiry.renew(server, client, millis, dscp);
     }
 
     void endMark(InetSocketAddress server, InetSocketAddress client) {

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Inet4Address;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -32,7 +34,7 @@ public final class MarkExpiry {
     private static final InetSocketAddress RULES = new InetSocketAddress("127.70.70.70", 9);
 
     /** The rules let this pass, which a firewall that drops everything would not. */
-    private static final byte[] NO_RENEWAL = new MarkRenewal(0, 0, MILLIS_MAX + 1, 0).bytes();
+    private static final byte[] NO_RENEWAL = new MarkRenewal(0, 0, MILLIS_MAX + 1, 0, 0).bytes();
 
     /**
      * Steers with no rules, so that a paused or dead server's marks stay. It is for user namespaces, as under the lab's kernel
@@ -46,9 +48,9 @@ public final class MarkExpiry {
     private final AtomicBoolean triedLately = new AtomicBoolean();
 
     /** Lets a connection's packets keep their mark for so long, or up to 10 ms more. If it fails, nothing would end that mark. */
-    public boolean renew(InetSocketAddress server, InetSocketAddress client, int millis) {
+    public boolean renew(InetSocketAddress server, InetSocketAddress client, int millis, int dscp) {
         int steps = (Math.min(millis, MILLIS_MAX) + STEP_MILLIS - 1) / STEP_MILLIS;
-        if (tell(server, client, steps * STEP_MILLIS)) {
+        if (tell(server, client, steps * STEP_MILLIS, dscp)) {
             return true;
         }
         loadSoon();
@@ -57,15 +59,15 @@ public final class MarkExpiry {
 
     /** At once, whether or not the server runs. */
     public void end(InetSocketAddress server, InetSocketAddress client) {
-        tell(server, client, 0);
+        tell(server, client, 0, 0);
     }
 
     public boolean works() {
-        return isTaken(new MarkRenewal(0, 0, 0, 0));
+        return isTaken(new MarkRenewal(0, 0, 0, 0, 0));
     }
 
-    private boolean tell(InetSocketAddress server, InetSocketAddress client, int millis) {
-        MarkRenewal renewal = new MarkRenewal(server.getPort(), client.getPort(), millis, System.nanoTime());
+    private boolean tell(InetSocketAddress server, InetSocketAddress client, int millis, int dscp) {
+        MarkRenewal renewal = new MarkRenewal(server.getPort(), client.getPort(), millis, dscp, System.nanoTime());
         if (server.getAddress() instanceof Inet4Address own && own.isLoopbackAddress()) {
             // Loopback leads to no switch. In the lab, whatever stands for the host's network listens there.
             datagrams.isDropped(renewal.bytes(), server);
@@ -86,12 +88,19 @@ public final class MarkExpiry {
         }
     }
 
-    private static void load() throws IOException {
+    /** Throws unless this process could load the rules. It changes nothing. */
+    public static void checkLoadable() throws IOException {
+        load("--check");
+    }
+
+    private static void load(String... options) throws IOException {
         try (InputStream in = requireNonNull(MarkExpiry.class.getResourceAsStream("expire-marks.sh"))) {
             String script = new String(in.readAllBytes(), UTF_8);
-            Process shell = new ProcessBuilder("sh", "-c", script, "expire-marks", System.getProperty("user.name"))
-                    .redirectErrorStream(true)
-                    .start();
+            List<String> command =
+                    new ArrayList<>(List.of("sh", "-c", script, "expire-marks", System.getProperty("user.name")));
+            command.addAll(List.of(options));
+            Process shell =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
             String said = new String(shell.getInputStream().readAllBytes(), UTF_8);
             if (Processes.awaitEnd(shell) != 0) {
                 throw new IOException("no connection is marked without them ("

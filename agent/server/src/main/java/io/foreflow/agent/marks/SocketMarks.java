@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,8 @@ public final class SocketMarks implements MeterBinder {
      */
     private static final long DWELL_NANOS = 2_000_000_000;
 
+    /** A mark that runs out again this soon stays off for as long, as under a lease that is always renewed at the last moment. */
+    private static final long UNSTEADY_NANOS = 3 * DWELL_NANOS;
     /** So that the kernel's first retransmission already takes another path. */
     private static final long BEFORE_TIMEOUT_NANOS = 75_000_000;
 
@@ -40,7 +43,7 @@ public final class SocketMarks implements MeterBinder {
     public interface Socket {
         void setDscp(int dscp);
 
-        /** A hook takes the marks off an agent that has stopped for a while. */
+        /** The hook and the kernel end a mark that was not renewed in time. */
         boolean isMarked();
 
         Flight flight();
@@ -48,7 +51,7 @@ public final class SocketMarks implements MeterBinder {
         boolean isMarkable();
 
         /** A mark then steers until the present lease ends, whatever becomes of any process. If this fails, the socket may have none. */
-        boolean renewMark();
+        boolean renewMark(int dscp);
     }
 
     /**
@@ -150,6 +153,8 @@ public final class SocketMarks implements MeterBinder {
         private long keptUntilNanos;
         /** Until then it has no mark, because of a stall. */
         private long barredUntilNanos;
+
+        private OptionalLong ranOutNanos = OptionalLong.empty();
         /** The last time that nothing was known to be in flight. */
         private long emptyNanos;
 
@@ -202,16 +207,23 @@ public final class SocketMarks implements MeterBinder {
             if (stalled || (present != CodePoints.UNMARKED && !flight.equals(Flight.CLOSED) && !socket.isMarked())) {
                 stalls += present == CodePoints.UNMARKED ? 0 : 1;
                 barredUntilNanos = nowNanos + MarkBackoff.FIRST_WAIT_NANOS;
-                keptUntilNanos = barredUntilNanos;
+                keptUntilNanos = !stalled && ranOutAgain(nowNanos) ? nowNanos + UNSTEADY_NANOS : barredUntilNanos;
                 set(CodePoints.UNMARKED);
             }
-            if (present != CodePoints.UNMARKED && !renew()) {
+            if (present != CodePoints.UNMARKED && !renew(present)) {
                 set(CodePoints.UNMARKED);
             }
             moveIfDue(flight, nowNanos);
             if (present != CodePoints.UNMARKED && flight.sinceSentNanos <= REVIEW_NANOS) {
                 onSteered.accept(nowNanos);
             }
+        }
+
+        private boolean ranOutAgain(long nowNanos) {
+            boolean again =
+                    ranOutNanos.isPresent() && nowNanos - ranOutNanos.getAsLong() < UNSTEADY_NANOS + DWELL_NANOS;
+            ranOutNanos = OptionalLong.of(nowNanos);
+            return again;
         }
 
         /** The first acknowledgements after a move may be of packets that took the path before. */
@@ -231,7 +243,7 @@ public final class SocketMarks implements MeterBinder {
             if (next == present || (busy && kept) || nowNanos - barredUntilNanos < 0) {
                 return;
             }
-            if (next != CodePoints.UNMARKED && !renew()) {
+            if (next != CodePoints.UNMARKED && !renew(next)) {
                 return;
             }
             set(next);
@@ -244,8 +256,8 @@ public final class SocketMarks implements MeterBinder {
             }
         }
 
-        private boolean renew() {
-            allowed = socket.renewMark();
+        private boolean renew(int dscp) {
+            allowed = socket.renewMark(dscp);
             return allowed;
         }
 

@@ -2,6 +2,7 @@ package io.foreflow.agent.marks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.common.model.CodePoints;
@@ -21,12 +22,15 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** On the real kernel, in a network of its own. One process is both server and agent, so a signal strikes both. */
 class MarkExpiryTest {
     private static final int PORT = 7337;
+    /** A larger fabric would use it, but this agent never gives it. */
+    private static final int SITES_OWN = 14;
 
     @ParameterizedTest
     @CsvSource({
@@ -34,7 +38,8 @@ class MarkExpiryTest {
         "10.9.0.1, KILL, 57, false",
         "fd00::1, STOP, 1, false",
         "10.9.0.1, CONT, 7, true",
-        "10.9.0.1, STOP, 46, true"
+        "10.9.0.1, STOP, 46, true",
+        "10.9.0.1, STOP, " + SITES_OWN + ", true"
     })
     void aPausedOrKilledServersBytesArriveWithoutForeflowsMarks(
             String address, String signal, String dscp, boolean stays) throws Exception {
@@ -47,13 +52,30 @@ class MarkExpiryTest {
     }
 
     @Test
+    void rulesThatCannotBeLoadedFailTheirCheck(@TempDir Path programs) throws Exception {
+        Files.createSymbolicLink(programs.resolve("nft"), Path.of("/bin/false"));
+        List<String> command = new ArrayList<>(List.of("env", "PATH=" + programs + ":" + System.getenv("PATH")));
+        command.addAll(java(Check.class));
+
+        assertThat(run(command)).contains(MarkExpiry.FIX);
+    }
+
+    static final class Check {
+        private Check() {}
+
+        public static void main(String[] args) {
+            System.out.println(catchThrowable(MarkExpiry::checkLoadable));
+        }
+    }
+
+    @Test
     void theRulesKnowEveryMark() throws IOException {
         CodePoints all = new CodePoints(CodePoints.COUNT, 1);
 
         assertThat(Files.readString(Path.of("src/main/resources/io/foreflow/agent/marks/expire-marks.sh")))
                 .contains(IntStream.range(0, CodePoints.COUNT)
                         .mapToObj(spine -> Integer.toString(all.of(spine, 0)))
-                        .collect(Collectors.joining(", ", "{ ", " }")));
+                        .collect(Collectors.joining(" ", "\"", "\"")));
     }
 
     /** Reads nothing until 200 ms after the signal, so most of the block is then still in the server's socket. */
@@ -102,15 +124,17 @@ class MarkExpiryTest {
             System.out.println("listening");
             SocketChannel socket = listener.accept();
             InetSocketAddress client = (InetSocketAddress) socket.getRemoteAddress();
+            int dscp = Integer.parseInt(args[1]);
+            int given = dscp == SITES_OWN ? 1 : dscp;
             MarkExpiry expiry = new MarkExpiry();
-            while (!expiry.renew(own, client, 160)) {
+            while (!expiry.renew(own, client, 160, given)) {
                 Thread.sleep(10);
             }
-            socket.setOption(StandardSocketOptions.IP_TOS, Integer.parseInt(args[1]) << 2);
+            socket.setOption(StandardSocketOptions.IP_TOS, dscp << 2);
             socket.setOption(StandardSocketOptions.SO_SNDBUF, 200_000);
             socket.write(ByteBuffer.wrap(block()));
             System.out.println("written");
-            while (expiry.renew(own, client, 160)) {
+            while (expiry.renew(own, client, 160, given)) {
                 Thread.sleep(10);
             }
         }

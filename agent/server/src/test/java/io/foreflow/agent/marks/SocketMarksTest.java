@@ -36,7 +36,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     }
 
     @Override
-    public boolean renewMark() {
+    public boolean renewMark(int renewed) {
         return renewable;
     }
 
@@ -156,6 +156,19 @@ class SocketMarksTest implements SocketMarks.Socket {
         pass(300);
 
         assertThat(dscp).isEqualTo(1);
+    }
+
+    @Test
+    void aMarkThatKeepsRunningOutMovesABusyConnectionOnlyEveryTwoSecondsOnAverage() {
+        int moves = 0;
+        for (int tenth = 0; tenth < 600; tenth++) {
+            steer(1, 0);
+            moves += dscp == 0 ? 0 : 2;
+            dscp = 0;
+            pass(100);
+        }
+
+        assertThat(moves).isBetween(4, 30);
     }
 
     @Test
