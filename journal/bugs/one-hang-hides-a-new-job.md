@@ -6,7 +6,7 @@
 
 **Cause.** One long stint against one short one was a tie, which counted as a server.
 
-**Fix.** A single long stint is a hang if it began within 90 minutes of the time of night at which a short one did.
+**Fix.** A single long stint is a hang if it has ended, and every run of the name began within half an hour of the first's time of night.
 
 **Cost.** A server that was once started at its usual time and soon stopped counts as a short batch job until its second long stint.
 

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 final class LongLived {
     /** A run that starts within this part of the period from another's end is its restart, or a stream's next batch. */
     private static final int RESTART_PERIOD_PARTS = 16;
+    /** A scheduled job starts within this part of the period from its usual time. */
+    private static final int SCHEDULE_PERIOD_PARTS = 48;
 
     /** Parts of the period, or of a day if that is more. Operators put a night's start where no batch is running. */
     private static final double LONG_ACROSS_NIGHTS = 0.5;
@@ -46,7 +48,7 @@ final class LongLived {
         knownUntilMillis =
                 runs.stream().mapToLong(JobRun::getStartMillis).reduce(nights.millisAt(tonight, 0), Math::max);
         runs.stream().collect(Collectors.groupingBy(names::jobOf)).forEach((job, ofJob) -> {
-            if (areMostlyLong(stintsOf(ofJob))) {
+            if (areMostlyLong(ofJob)) {
                 jobs.put(job, ofJob.get(ofJob.size() - 1));
             }
         });
@@ -101,13 +103,16 @@ final class LongLived {
     }
 
     /** Short stints count once a night, since a server that will not start has many. */
-    private boolean areMostlyLong(List<Stint> stints) {
+    private boolean areMostlyLong(List<JobRun> ofJob) {
+        List<Stint> stints = stintsOf(ofJob);
         List<Stint> longs = stints.stream().filter(this::isLong).toList();
         List<Stint> shorts = stints.stream()
                 .filter(stint -> stint.hasEnded && !isLong(stint))
                 .toList();
-        boolean isOneHang =
-                longs.size() == 1 && shorts.stream().anyMatch(stint -> areOnOneSchedule(stint, longs.get(0)));
+        boolean isOneHang = longs.size() == 1
+                && longs.get(0).hasEnded
+                && !shorts.isEmpty()
+                && ofJob.stream().allMatch(run -> areOnOneSchedule(run, ofJob.get(0)));
         return !longs.isEmpty()
                 && !isOneHang
                 && longs.size()
@@ -117,10 +122,10 @@ final class LongLived {
                                 .count();
     }
 
-    private boolean areOnOneSchedule(Stint one, Stint other) {
-        double periods = Math.abs(one.startMillis - other.startMillis)
+    private boolean areOnOneSchedule(JobRun one, JobRun other) {
+        double periods = Math.abs(one.getStartMillis() - other.getStartMillis())
                 / (double) nights.period().toMillis();
-        return periods > 0.5 && Math.abs(periods - Math.rint(periods)) <= 1.0 / RESTART_PERIOD_PARTS;
+        return Math.abs(periods - Math.rint(periods)) <= 1.0 / SCHEDULE_PERIOD_PARTS;
     }
 
     private boolean isLong(Stint stint) {

@@ -28,6 +28,9 @@ class LongLivedTest {
     @CsvSource({
         "restarted once, -96:0.1 0.2:",
         "never restarted, -96:",
+        "tried the day before and restarted, -47:-46.8 -23:-4 -3.9:",
+        "tried the day before and still up, -47:-46.8 -23:",
+        "tried once and restarted after days, -119:-118.8 -95:0.1 0.2:",
         "restarted yesterday and tonight, -96:-20 -19.9:0.1 0.2:",
         "new and restarted yesterday, -13:-6 -5.9:",
         "down for hours, -96:-6 2:",
