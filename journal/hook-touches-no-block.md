@@ -9,7 +9,7 @@ It learns what is cached by starting to read: a scan takes no turn at the disk u
 |---|---|
 | A cached read waits for a round trip to the agent | The hook cannot tell that it is cached |
 | A cold range of over 4 MB can take one more seek | Its first 2 MB go out of turn. [The warehouse night](scans.md#where-the-seeks-went) has 222 such reads for each DataNode |
-| A cold range of up to 1 MB takes two adjacent operations | Its first two pages show whether the rest may be dropped and read as one |
+| A cold range of up to 1 MB [can take](bugs/short-table-read-takes-two-operations.md) two adjacent operations | Its first two pages show whether the rest may be dropped and read as one |
 | An agent of 0.3.0 leaves this hook's reads alone | It expects the hook to name the device |
 
 | Rejected on paper | Why |

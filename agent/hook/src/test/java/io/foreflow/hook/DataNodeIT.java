@@ -35,6 +35,8 @@ class DataNodeIT extends OnHost {
         BlockCall block = write(agent);
         assertThat(block.fileBytes).isEqualTo(FILE_BYTES);
         assertThat(Path.of(block.checksumFile)).isRegularFile();
+        assertThat(Path.of(block.file)).hasSize(FILE_BYTES);
+        assertThat(block.device).isEqualTo(BlockCall.UNRESOLVED);
 
         Future<String> read = step();
         Event opened = agent.awaitHeard("opened", 1).get(0);

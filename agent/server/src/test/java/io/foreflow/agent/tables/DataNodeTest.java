@@ -219,7 +219,11 @@ class DataNodeTest implements BlockDisk {
         areWritesBehind = true;
         node.opened(1, call(DEVICE, 0, 30 * MB));
         node.asked(1, 0);
+        assertThat(loads).hasSize(1);
+        loads.element().begun.run();
         endLoad(diskBytes);
+        assertThat(released).as("only one step goes before the wait").containsExactly(0);
+        assertThat(loads).hasSize(diskBytes == 0 ? 1 : 0);
         node.asked(1, 1);
     }
 

@@ -28,6 +28,7 @@ class DiskScansTest {
     private final DiskScans disk = new DiskScans(memory, STEP, order);
 
     private final class Reader extends Scan {
+        boolean hasMissed;
         final List<Run> loaded = new ArrayList<>();
         final List<Run> dropped = new ArrayList<>();
 
@@ -38,6 +39,9 @@ class DiskScansTest {
 
         @Override
         protected void load(Run run) {
+            assertThat(hasMissed && run.overtakes)
+                    .as("a later run takes no turn")
+                    .isFalse();
             loaded.add(run);
             loading.add(run);
         }
@@ -59,10 +63,13 @@ class DiskScansTest {
             return true;
         }
 
-        /** Its first step needs the disk, so it asks for a turn. */
+        /** Its first step needs the disk, so it asks for a turn. Nothing but that step may go without one. */
         Reader miss() {
+            assertThat(loaded).map(Run::sizeBytes).containsExactly(STEP);
             disk.loadEnded(loading.remove(loading.size() - 1), Outcome.FROM_DISK, nowNanos);
             stepIfReleased();
+            hasMissed = true;
+            assertThat(loaded).filteredOn(run -> run.overtakes).hasSize(1);
             return this;
         }
 

@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,9 @@ public final class BlockPages implements BlockDisk {
     /** Reading this much again costs no more than one seek. */
     private static final int SEEK_BYTES = 1 << 20;
 
+    /** After a short read that was cut, so many cold ones are looked at first. */
+    private static final int WARY_READS = 32;
+
     /** The kernel spares pages that a socket still holds. */
     private static final long DROP_DELAY_MILLIS = 100;
 
@@ -41,8 +46,16 @@ public final class BlockPages implements BlockDisk {
     private final Executor waiter;
     private final Executor overtakers;
     private final Executor dropper;
+    private final boolean asksLinux;
+    private final AtomicInteger waryReads = new AtomicInteger();
 
     BlockPages(long number, Drive drive) {
+        this(number, drive, true);
+    }
+
+    /** @param asksLinux false to work as where Linux does not tell what is cached */
+    BlockPages(long number, Drive drive, boolean asksLinux) {
+        this.asksLinux = asksLinux;
         this.number = number;
         this.drive = drive;
         starter = Drive.threads("scan", 1, Integer.MAX_VALUE);
@@ -128,15 +141,9 @@ public final class BlockPages implements BlockDisk {
      * than the rest. Each would cut this read, and cost an operation of the disk, so they are dropped first. A footer has
      * none, and many readers.
      */
-    private static long startReadingWhole(RegularFile data, long start, long end, long pieceBytes) {
+    private long startReadingWhole(RegularFile data, long start, long end, long pieceBytes) {
         if (end - start <= SEEK_BYTES && end < data.sizeBytes()) {
-            // No two such pages are neighbours, so two that are there belong to a range that is cached.
-            long tail = Math.min(end, (start & -Kernel.PAGE_BYTES) + 2L * Kernel.PAGE_BYTES);
-            long headBytes = Kernel.startReading(data, start, tail, pieceBytes);
-            if (headBytes > 0 && tail < end) {
-                Kernel.dontNeed(data, tail, end);
-            }
-            return headBytes + Kernel.startReading(data, tail, end, pieceBytes);
+            return startReadingShort(data, start, end, pieceBytes);
         }
         long rest = (start & -Kernel.PAGE_BYTES) + pieceBytes;
         long missingBytes = Kernel.startReading(data, start, Math.min(rest, end), pieceBytes);
@@ -146,6 +153,33 @@ public final class BlockPages implements BlockDisk {
             Kernel.dontNeed(data, rest, end);
         }
         return missingBytes + Kernel.startReading(data, rest, end, pieceBytes);
+    }
+
+    /** No two such pages are neighbours, so a range whose first two are there is cached, and must not be dropped. */
+    private long startReadingShort(RegularFile data, long start, long end, long pieceBytes) {
+        int page = (int) (start / Kernel.PAGE_BYTES);
+        BitSet cached = asksLinux ? Kernel.cachedPages(data, Kernel.PAGE_BYTES, page, page + 2) : null;
+        if (cached != null) {
+            if (cached.cardinality() < 2) {
+                Kernel.dontNeed(data, start, end);
+            }
+            return Kernel.startReading(data, start, end, pieceBytes);
+        }
+        // Only reading those two shows it, which takes an operation. That pays only while ranges do have such pages.
+        if (waryReads.get() <= 0) {
+            long missingBytes = Kernel.startReading(data, start, end, pieceBytes);
+            if (missingBytes > 0 && end - start - missingBytes > 2L * Kernel.PAGE_BYTES) {
+                waryReads.set(WARY_READS);
+            }
+            return missingBytes;
+        }
+        long tail = Math.min(end, (page + 2L) * Kernel.PAGE_BYTES);
+        long headBytes = Kernel.startReading(data, start, tail, pieceBytes);
+        if (headBytes > 0) {
+            waryReads.decrementAndGet();
+            Kernel.dontNeed(data, tail, end);
+        }
+        return headBytes + Kernel.startReading(data, tail, end, pieceBytes);
     }
 
     private void awaitEnd(BlockFiles files, long start, long end) {

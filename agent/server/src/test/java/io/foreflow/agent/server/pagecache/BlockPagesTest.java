@@ -3,6 +3,7 @@ package io.foreflow.agent.server.pagecache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.Load.Outcome;
 import io.foreflow.agent.server.pagecache.BlockDisk.BlockFiles;
 import java.io.IOException;
@@ -61,20 +62,49 @@ class BlockPagesTest {
     @ParameterizedTest
     @ValueSource(ints = {MIB / 2, 12 * MIB})
     void thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads(int sizeBytes) throws IOException {
-        DiskFiles.evict(data);
-        for (long at = 0; at < sizeBytes; at += PACKET_BYTES) {
-            DiskFiles.read(data, at, at + 1);
+        leavePagesBehind(sizeBytes);
+        long lookedAtBytes = 0;
+        try (RegularFile file = RegularFile.open(data)) {
+            if (Kernel.cachedPages(file, 1, 0, 1) == null) {
+                lookedAtBytes = Kernel.PAGE_BYTES;
+                pages.load(files, 0, sizeBytes, false, () -> {}).join();
+                leavePagesBehind(sizeBytes);
+            }
         }
 
         long deviceBytes = pages.load(files, 0, sizeBytes, false, () -> {}).join();
 
         long leftInFirstPiece =
-                sizeBytes <= MIB ? Kernel.PAGE_BYTES : Device.under(data).pieceBytes() / 8;
+                sizeBytes <= MIB ? lookedAtBytes : Device.under(data).pieceBytes() / 8;
         assertThat(deviceBytes).isGreaterThanOrEqualTo(sizeBytes - leftInFirstPiece);
+    }
+
+    /** A look first would take a second operation, and would have dropped the pages. */
+    @Test
+    void whereLinuxDoesNotTellAShortRangeIsLookedAtOnlyOnceOneWasCut() throws IOException {
+        BlockPages untold = new BlockPages(device, new Drive(Device.under(data)), false);
+
+        leavePagesBehind(MIB);
+        assertThat(untold.load(files, 0, MIB, false, () -> {}).join()).isLessThan(MIB - 2 * Kernel.PAGE_BYTES);
+
+        leavePagesBehind(MIB);
+        assertThat(untold.load(files, 0, MIB, false, () -> {}).join()).isGreaterThanOrEqualTo(MIB - Kernel.PAGE_BYTES);
+        assertLeavesACachedRangeAlone(untold);
+    }
+
+    private void leavePagesBehind(int sizeBytes) throws IOException {
+        DiskFiles.evict(data);
+        for (long at = 0; at < sizeBytes; at += PACKET_BYTES) {
+            DiskFiles.read(data, at, at + 1);
+        }
     }
 
     @Test
     void aShortRangeThatIsCachedIsNotReadAgain() throws IOException {
+        assertLeavesACachedRangeAlone(pages);
+    }
+
+    private void assertLeavesACachedRangeAlone(BlockPages pages) throws IOException {
         DiskFiles.evict(data);
 
         // A machine that is short of memory may take the pages at any time.

@@ -1,0 +1,20 @@
+# A short table read took two operations
+
+**Found by** a model that measured [the DataNode's new hook](../hook-touches-no-block.md) against 0.3.0.
+
+**Cause.** The agent read a short range's first two pages to learn whether it could drop the rest, so that pages left from earlier reads would not cut it.
+
+**Fix.** It asks Linux where that tells. Elsewhere it reads the range whole, and looks first only for 32 cold reads after one that was cut.
+
+These are a spindle's operations and seeks, in one run each. Eight clients read 16 cold blocks of 24 MB from a real DataNode, and the agent ran as another user.
+
+| Reads | 0.3.0 | Before | After |
+|---|---|---|---|
+| 160 of 300 kB | 176, 169 | 353, 190 | 191, 186 |
+| 80 of 2 MB | 336, 97 | 353, 115 | 352, 111 |
+| 32 of 10 MB | 656, 57 | 679, 100 | 672, 97 |
+| 16 footers | 32, 25 | 48, 44 | 48, 44 |
+
+What is left is one operation for each block, as [the DataNode opens it first](held-read-opens-block-late.md), and one seek for each long read, whose first 2 MB take no turn.
+
+**Tests.** `BlockPagesTest.whereLinuxDoesNotTellAShortRangeIsLookedAtOnlyOnceOneWasCut` and `thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads`.
