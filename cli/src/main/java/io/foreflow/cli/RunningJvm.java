@@ -27,7 +27,12 @@ final class RunningJvm {
             checkIsJava(pid);
             VirtualMachine jvm = VirtualMachine.attach(Long.toString(pid));
             try {
-                return load(jvm, jar, directory);
+                String done = load(jvm, jar, directory);
+                String refusal = jvm.getSystemProperties().getProperty(Door.REFUSAL_PROPERTY);
+                if (refusal != null) {
+                    throw new BadInputException("the hook is in process " + pid + ", but " + refusal);
+                }
+                return done;
             } finally {
                 jvm.detach();
             }

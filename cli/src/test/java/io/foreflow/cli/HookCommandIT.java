@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,21 @@ class HookCommandIT {
         Said elsewhere = attach(server, home.resolve("other"));
         assertThat(elsewhere.status()).isEqualTo(2);
         assertThat(elsewhere.err()).contains("has a hook for " + home);
+    }
+
+    @Test
+    void itFailsForAServerThatTheHookLeavesAlone() throws Exception {
+        Path source = Files.writeString(
+                home.resolve("TransportContext.java"), "package org.apache.spark.network; class TransportContext {}");
+        ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", "-d", home.toString(), source.toString());
+        Process server =
+                server("-cp", "target/test-classes:" + home, "-Dload=org.apache.spark.network.TransportContext");
+
+        Said said = attach(server, home);
+
+        assertThat(said.status()).isEqualTo(2);
+        assertThat(said.err()).contains("leaves spark alone: this is Spark of no stated version");
     }
 
     @Test
@@ -99,7 +115,8 @@ class HookCommandIT {
     static final class Idle {
         private Idle() {}
 
-        public static void main(String[] arguments) throws IOException {
+        public static void main(String[] arguments) throws IOException, ClassNotFoundException {
+            Class.forName(System.getProperty("load", Idle.class.getName()));
             System.out.println("started");
             System.out.println(System.in.read());
         }

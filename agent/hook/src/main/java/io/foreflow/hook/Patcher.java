@@ -2,6 +2,7 @@ package io.foreflow.hook;
 
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.hdfs.DataNodePatch;
+import io.foreflow.hook.protocol.Door;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -84,6 +85,7 @@ final class Patcher implements ClassFileTransformer {
             return writer.toByteArray();
         } catch (Throwable e) {
             book.standAside(server.framework, e.toString());
+            System.setProperty(Door.REFUSAL_PROPERTY, "leaves " + server.framework + " alone: " + e.getMessage());
             return null;
         }
     }

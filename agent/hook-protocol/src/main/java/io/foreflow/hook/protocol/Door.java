@@ -16,6 +16,9 @@ public final class Door {
     /** A system property that names the directory, in a JVM whose hook has loaded. */
     public static final String LOADED_PROPERTY = "foreflow.hook";
 
+    /** A system property that says why, in a JVM whose hook has found a server that it cannot change. */
+    public static final String REFUSAL_PROPERTY = "foreflow.hook.refusal";
+
     /** Relative to the door, as are the paths below. */
     public static final Path KNOCKS = Paths.get("knocks");
 
