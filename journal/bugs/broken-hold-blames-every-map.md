@@ -6,7 +6,7 @@
 
 **Fix.** The header goes at once. After 3 s, a thread of the hook's reads the block's first 400 bytes, which are sent one at a time. They also outlast the longest hold, where a header's ran out at 160 s.
 
-**Cost.** A block that is held for over 3 s takes one more seek, and one of up to 64 threads meanwhile. Its first sign of life is late if that read takes over a second, or if a hung disk has all those threads.
+**Cost.** A block that is held for over 3 s takes one more seek, and one of its disk's 16 threads meanwhile. Its first sign of life is late if that read takes over a second.
 A reducer reserves the block's memory while it waits, as it does for a plain server's disk.
 
 | Rejected on paper | Why |
@@ -15,4 +15,4 @@ A reducer reserves the block's memory while it waits, as it does for a plain ser
 | Keeping back the end of the block before | A request's first map has none, and waits longest |
 | No sign of life | A job with a timeout under 170 s would fail |
 
-**Tests.** `HadoopIT.aKeptConnectionsHeldReplyWaitsInsideItsBlockWhichTrickles` and `GateTest.aHeldMapsHeaderGoesAtOnceAndItsBlockTricklesUntilTheLimit`.
+**Tests.** `HadoopIT.aKeptConnectionsHeldReplyWaitsInsideItsBlockWhichTrickles`, `OpenBlocksTest` and `GateTest.aHeldMapsHeaderGoesAtOnceAndItsBlockTricklesUntilTheLimit`.

@@ -4,12 +4,12 @@ import io.foreflow.hook.Server;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Connection;
 import io.foreflow.hook.gate.Gate;
-import io.foreflow.hook.gate.PassingThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,6 +42,8 @@ public final class Replies {
 
     /** The map's block, as an open file. */
     public interface Body extends Write {
+        String path();
+
         long sizeBytes();
 
         /** From another thread. It changes nothing of what will be sent. */
@@ -53,11 +55,8 @@ public final class Replies {
         void send(Gate.@Nullable Answer answer);
     }
 
-    /** Each waits for its turn at a busy disk, and with fewer a crowd's first signs of life would be late. */
-    public static final ThreadPoolExecutor READERS = PassingThreads.upTo(64, "foreflow-hook-trickle");
-
     private final Connection connection;
-    private final ThreadPoolExecutor readers;
+    private final Function<String, ThreadPoolExecutor> readers;
     private final Gate gate;
     private final Runnable countClients;
     /** Of one map, or on Netty 3 of up to {@code mapreduce.shuffle.max.session-open-files}. */
@@ -83,7 +82,7 @@ public final class Replies {
             Connection connection,
             IntSupplier serversConnections,
             int connectionsMax,
-            ThreadPoolExecutor readers) {
+            Function<String, ThreadPoolExecutor> readers) {
         this.connection = connection;
         this.readers = readers;
         countClients = () -> book.countClients(Server.HADOOP, serversConnections.getAsInt(), connectionsMax);
@@ -206,7 +205,8 @@ public final class Replies {
     private void beginTrickle(Body held) {
         try {
             if (trickle == null) {
-                trickle = new Trickle(held, connection, gate.quietNanos(), readers, this::trickleIsRead);
+                trickle = new Trickle(
+                        held, connection, gate.quietNanos(), readers.apply(held.path()), this::trickleIsRead);
             }
         } catch (Throwable e) {
             standAside(e);

@@ -27,7 +27,7 @@ final class ToyShuffleHandler {
     private int unfinished;
 
     ToyShuffleHandler(Book book, Connection connection, Random random) {
-        replies = new Replies(book, connection, () -> 1, 0, new ScheduledThreadPoolExecutor(0) {
+        replies = new Replies(book, connection, () -> 1, 0, path -> new ScheduledThreadPoolExecutor(0) {
             @Override
             public void execute(Runnable read) {
                 reader.execute(read);
@@ -101,6 +101,11 @@ final class ToyShuffleHandler {
     }
 
     private final class Body extends Part implements Replies.Body {
+        @Override
+        public String path() {
+            return "file.out";
+        }
+
         @Override
         public long sizeBytes() {
             return 1000;

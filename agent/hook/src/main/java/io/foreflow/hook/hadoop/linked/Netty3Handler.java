@@ -151,6 +151,11 @@ final class Netty3Handler extends SimpleChannelHandler {
         }
 
         @Override
+        public String path() {
+            return OpenBlocks.pathOf(write.getMessage());
+        }
+
+        @Override
         public long sizeBytes() {
             return sizeBytes;
         }

@@ -2,6 +2,7 @@ package io.foreflow.hook.hadoop.linked;
 
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Link;
+import io.foreflow.hook.hadoop.OpenBlocks;
 import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
 import java.util.Collection;
@@ -29,7 +30,7 @@ public final class Netty3Installer implements BiConsumer<Object, Object> {
                 new Netty3Connection(context.getChannel(), timer),
                 ((Collection<?>) PrivateFields.read(shuffle, "this$0", "accepted"))::size,
                 (Integer) PrivateFields.read(shuffle, "this$0", "maxShuffleConnections"),
-                Replies.READERS);
+                OpenBlocks::readersOf);
         context.getPipeline().addBefore(context.getName(), "foreflow", new Netty3Handler(replies));
     }
 }

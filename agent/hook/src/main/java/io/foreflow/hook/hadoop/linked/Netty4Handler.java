@@ -100,6 +100,11 @@ final class Netty4Handler extends ChannelDuplexHandler {
         }
 
         @Override
+        public String path() {
+            return OpenBlocks.pathOf(file);
+        }
+
+        @Override
         public long sizeBytes() {
             return sizeBytes;
         }

@@ -1,6 +1,7 @@
 package io.foreflow.hook.hadoop.linked;
 
 import io.foreflow.hook.gate.Book;
+import io.foreflow.hook.hadoop.OpenBlocks;
 import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.netty.linked.NettyConnection;
@@ -28,7 +29,7 @@ public final class Netty4Installer implements BiConsumer<Object, Object> {
                     new NettyConnection(channel),
                     ((Number) PrivateFields.read(initializer, "handlerContext", "activeConnections"))::intValue,
                     (Integer) PrivateFields.read(initializer, "handlerContext", "maxShuffleConnections"),
-                    Replies.READERS);
+                    OpenBlocks::readersOf);
             channel.pipeline().addBefore("shuffle", NAME, new Netty4Handler(replies));
             Unmarking.install(channel, replies.gate());
         }
