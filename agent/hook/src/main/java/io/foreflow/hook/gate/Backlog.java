@@ -36,8 +36,9 @@ final class Backlog {
         return heldBack;
     }
 
+    /** A socket that stands still needs none until it moves. */
     boolean needsLook() {
-        return answers > 0 || heldBack;
+        return heldBack ? moved || movedBefore : answers > 0;
     }
 
     /** Returns whether {@link #isHeldBack} has changed. A slow client's socket moves now and then, which ends nothing. */

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.foreflow.hook.protocol.Events;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,21 +113,28 @@ public final class Book {
     }
 
     /** What is told to {@code next} must reach the agent after all that is told to {@code replay}. */
-    synchronized void replayTo(Events replay, Events next) {
+    void replayTo(Events replay, Events next) {
+        meet(next).forEach(news -> news.accept(replay));
+    }
+
+    /** Returns what must reach the agent before all that is told to {@code next}. New streams wait for this, so it copies no call. */
+    synchronized Queue<Consumer<Events>> meet(Events next) {
         long nowNanos = clockNanos.getAsLong();
-        standing.values().forEach(news -> news.accept(replay));
+        Queue<Consumer<Events>> replay = new ArrayDeque<>(standing.values());
         for (Calls.Call call : lasting.oldestFirst()) {
-            replay.accepted(call.framework, NANOSECONDS.toMillis(nowNanos - call.atNanos), call.bytes);
+            replay.add(to -> to.accepted(call.framework, NANOSECONDS.toMillis(nowNanos - call.atNanos), call.bytes));
         }
         for (Calls.Call call : sentEarlier.oldestFirst()) {
-            replay.sentEarlier(call.framework, NANOSECONDS.toMillis(nowNanos - call.atNanos), call.chunks, call.bytes);
+            replay.add(to -> to.sentEarlier(
+                    call.framework, NANOSECONDS.toMillis(nowNanos - call.atNanos), call.chunks, call.bytes));
         }
-        gates.values().forEach(gate -> gate.introduceTo(replay));
+        gates.values().forEach(gate -> replay.add(gate::introduceTo));
         streams.values().stream()
                 .sorted((one, other) -> Long.compare(one.number, other.number))
-                .forEach(stream -> stream.introduceTo(replay, next));
-        replay.replayed();
+                .forEach(stream -> replay.add(stream.introduceTo(next)));
+        replay.add(Events::replayed);
         agent = next;
+        return replay;
     }
 
     void grant(Lease next) {
@@ -224,7 +233,7 @@ public final class Book {
             stream.gate.introduceTo(agent);
         }
         streams.put(stream.number, stream);
-        stream.introduceTo(agent, agent);
+        stream.introduceTo(agent).accept(agent);
     }
 
     synchronized void ended(Stream stream) {

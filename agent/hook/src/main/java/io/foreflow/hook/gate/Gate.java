@@ -353,7 +353,11 @@ public final class Gate {
             backlogToldUnder = lease;
             book.tell(this, agent -> agent.heldBack(number, backlog.isHeldBack()));
         }
-        if (backlog.needsLook() && book.hasAgent()) {
+        wakeForBacklog();
+    }
+
+    private void wakeForBacklog() {
+        if (backlog.needsLook() && book.hasAgent() && !over) {
             wakeIn(Backlog.LOOK_NANOS);
         }
     }
@@ -452,9 +456,7 @@ public final class Gate {
 
         private void begin() {
             backlog.begun();
-            if (book.hasAgent() && !over) {
-                wakeIn(Backlog.LOOK_NANOS);
-            }
+            wakeForBacklog();
         }
 
         /** It never throws. */
@@ -462,6 +464,7 @@ public final class Gate {
             try {
                 mark.takeOffIfLapsed();
                 backlog.moved();
+                wakeForBacklog();
                 if (bytes - toldBytes >= PROGRESS_BYTES && !stream.ended) {
                     toldBytes = bytes;
                     stream.progressed(chunk, bytes);
@@ -475,6 +478,7 @@ public final class Gate {
         public void finished(long bytes) {
             try {
                 backlog.finished();
+                wakeForBacklog();
                 livelyNanos = book.clockNanos.getAsLong();
                 if (!stream.ended && !over) {
                     stream.answered(chunk, bytes);

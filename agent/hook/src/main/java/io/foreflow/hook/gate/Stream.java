@@ -3,6 +3,7 @@ package io.foreflow.hook.gate;
 import io.foreflow.hook.protocol.Events;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** The chunks that one accepted call opened. */
 final class Stream {
@@ -39,9 +40,12 @@ final class Stream {
         this.call = call;
     }
 
-    synchronized void introduceTo(Events now, Events afterwards) {
-        now.opened(gate.number, number, chunks, asked, answered, call);
-        agent = afterwards;
+    /** Returns what this agent must hear of it first. */
+    synchronized Consumer<Events> introduceTo(Events next) {
+        int askedSoFar = asked;
+        int answeredSoFar = answered;
+        agent = next;
+        return to -> to.opened(gate.number, number, chunks, askedSoFar, answeredSoFar, call);
     }
 
     synchronized void asked(boolean isHeld, boolean inLine) {

@@ -327,6 +327,20 @@ class GateTest {
     }
 
     @Test
+    void aStoppedClientCostsNoTimerUntilItMoves() {
+        rig.gate.opened(0, 2, new byte[10]);
+        Gate.Answer answer = rig.gate.answering(0, 0);
+        rig.passMillis(100, true);
+        assertThat(rig.heard).containsOnlyOnce("heldBack");
+        assertThat(rig.alarms).isEmpty();
+
+        answer.finished(1);
+        rig.passMillis(20, true);
+
+        assertThat(rig.heard).filteredOn("heldBack"::equals).hasSize(2);
+    }
+
+    @Test
     void aHeldMapsHeaderGoesAtOnceAndItsBlockTricklesUntilTheLimit() {
         ToyShuffleHandler server = new ToyShuffleHandler(rig.book, rig, new Random(1));
         server.answer(1);

@@ -20,8 +20,11 @@ public final class Progress extends ChannelOutboundHandlerAdapter {
     public void write(
             ChannelHandlerContext from, Object reply, ChannelPromise promise, Gate.Answer answer, long bytes) {
         encoding = bytes > Gate.PROGRESS_BYTES ? answer : null;
-        from.write(reply, promise);
-        encoding = null;
+        try {
+            from.write(reply, promise);
+        } finally {
+            encoding = null;
+        }
     }
 
     @Override
