@@ -3,8 +3,11 @@ package io.foreflow.hook;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.protocol.Orders;
+import io.foreflow.hook.rig.Host;
 import io.foreflow.hook.rig.Line;
 import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.MockAgent.Event;
@@ -12,7 +15,9 @@ import io.foreflow.hook.rig.Reducer;
 import io.foreflow.hook.rig.Shuffle;
 import io.foreflow.hook.rig.Shuffle.Fetch;
 import io.foreflow.hook.rig.Wiretap;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.linux.Libc;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -126,7 +131,50 @@ class FetchesIT extends OnHost {
         small.fetch(host.reducer(), 0).awaitEveryByte();
     }
 
-    /** Opening a pipe that nobody writes waits as a hung disk does. Spark without the hook stops at once. */
+    /** Spark's own way of failing shows that the hook has not touched its answers. */
+    @ParameterizedTest
+    @CsvSource({"observe,observed_bytes", "pass-through,pass_through_bytes"})
+    void observingChangesNothingAndStillCounts(String mode, String count) throws Exception {
+        int statusPort = host.own(new Ports()).next();
+        host.realAgent("spark", home, statusPort, "mode: " + mode).discardOutput();
+        Shuffle small = host.start(Line.SPARK_4).shuffle(0, 2, 1, 1000);
+        host.server().discardOutput();
+        host.awaitServing(statusPort);
+
+        small.fetch(host.reducer(), 0).awaitEveryByte();
+        await().atMost(60, SECONDS).untilAsserted(() -> assertThat(Host.page(statusPort, "/api/status"))
+                .containsPattern(count + "\" ?: ?2000\\b"));
+
+        Files.delete(small.file(0, "data"));
+        assertThatThrownBy(small.fetch(host.reducer(), 0)::awaitEveryByte).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the server's thread waits for one disk before it sends another's block",
+            withExceptions = TimeoutException.class)
+    void afterTheAgentsDeathAHeldFetchWaitsForNoOtherDisk() throws Exception {
+        Shuffle slow = host.start(Line.SPARK_4).shuffle(0, 1, 1, 1000);
+        Shuffle healthy = host.shuffle(1, 1, 1, 1000);
+        hang(slow);
+        MockAgent agent = host.agent();
+        Reducer reducer = host.reducer();
+        slow.fetch(reducer, 0);
+        agent.awaitHeard("asked", 1);
+        Fetch fetch = healthy.fetch(reducer, 0);
+
+        agent.close();
+
+        assertThat(fetch.blocks().get(0).get(2, SECONDS)).isEqualTo(healthy.block(0, 0));
+    }
+
+    /** Opening a pipe that nobody writes waits as a hung disk does. */
+    private static void hang(Shuffle shuffle) throws IOException {
+        Files.delete(shuffle.file(0, "data"));
+        Libc.mkfifo(shuffle.file(0, "data").toString(), 0600);
+    }
+
+    /** Spark without the hook stops at once. */
     @Test
     @ExpectedToFail(
             value = "every hold has a limit, and the server then reads on the connection's thread",
@@ -134,8 +182,7 @@ class FetchesIT extends OnHost {
     void aRequestForAHungDiskThatGoesAtTheLimitDelaysNoOtherDisksFetch() throws Exception {
         Shuffle hung = host.start(Line.SPARK_4).shuffle(0, 1, 1, 1000);
         Shuffle healthy = host.shuffle(1, 1, 1, 1000);
-        Files.delete(hung.file(0, "data"));
-        Libc.mkfifo(hung.file(0, "data").toString(), 0600);
+        hang(hung);
         MockAgent agent = host.agent(Duration.ofSeconds(4), Duration.ofMillis(100));
         Reducer reducer = host.reducer();
 

@@ -1,14 +1,18 @@
 package io.foreflow.hook.rig;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -260,19 +264,39 @@ public final class Host implements AutoCloseable {
     }
 
     /** The product's own agent, with no controller. */
-    public Jvm realAgent(String framework, Path disk, int statusPort) throws IOException {
+    public Jvm realAgent(String framework, Path disk, int statusPort, String settings) throws IOException {
         Files.writeString(
                 home.resolve("topology.yaml"), "{uplink: 10Gbit/s, hosts: [{name: h0, address: 127.0.0.1, rack: 0}]}");
         Path config = Files.writeString(
                 home.resolve("agent.yaml"),
-                "{host: 0, topology: topology.yaml, state: state, hook: hook, status: %d, framework: {name: %s, disks: [%s]}}"
-                        .formatted(statusPort, framework, disk));
+                "{host: 0, topology: topology.yaml, state: state, hook: hook, status: %d, framework: {name: %s, disks: [%s]}, %s}"
+                        .formatted(statusPort, framework, disk, settings));
         String classPath = "../server/target/classes:"
                 + Files.readString(Path.of("../server/target/runtime.classpath"))
                         .strip();
         List<String> arguments = List.of(
-                "-cp", classPath + ":target/test-classes", RealAgent.class.getName(), "--config", config.toString());
+                "-XX:-UseSerialGC",
+                "@../jvm.options",
+                "-cp",
+                classPath + ":target/test-classes",
+                RealAgent.class.getName(),
+                "--config",
+                config.toString());
         return own(new Jvm(launcher, OWN_JAVA, arguments, home.resolve("agent.log")));
+    }
+
+    public void awaitServing(int statusPort) {
+        await().atMost(Duration.ofMinutes(2)).ignoreExceptions().until(() -> page(statusPort, "/api/status")
+                .contains("\"serving\""));
+    }
+
+    public static String page(int statusPort, String path) throws IOException {
+        try (InputStream in = URI.create("http://127.0.0.1:" + statusPort + path)
+                .toURL()
+                .openConnection(Proxy.NO_PROXY)
+                .getInputStream()) {
+            return new String(in.readAllBytes(), UTF_8);
+        }
     }
 
     public Jvm agentProcess() throws IOException {

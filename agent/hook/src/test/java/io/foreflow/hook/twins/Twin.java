@@ -3,15 +3,11 @@ package io.foreflow.hook.twins;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.rig.Host;
 import io.foreflow.hook.rig.Jvm;
 import io.foreflow.lab.fixtures.Ports;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,15 +55,14 @@ final class Twin implements AutoCloseable {
         Path local = Files.createDirectories(home.resolve("disk/mnt/data/local"));
         if (isHooked) {
             statusPort = host.own(new Ports()).next();
-            Jvm agent = host.realAgent(served.framework(), local, statusPort);
+            Jvm agent = host.realAgent(served.framework(), local, statusPort, "mode: active");
             variables.put("AGENT", Long.toString(agent.pid()));
             agent.discardOutput();
         }
         served.start(host.hooked(isHooked), home, local.getParent());
         host.server().discardOutput();
         if (isHooked) {
-            await().atMost(120, SECONDS).ignoreExceptions().until(() -> page("/api/status")
-                    .contains("\"serving\""));
+            host.awaitServing(statusPort);
         }
         return this;
     }
@@ -105,12 +100,7 @@ final class Twin implements AutoCloseable {
     }
 
     String page(String path) throws IOException {
-        try (InputStream in = URI.create("http://127.0.0.1:" + statusPort + path)
-                .toURL()
-                .openConnection(Proxy.NO_PROXY)
-                .getInputStream()) {
-            return new String(in.readAllBytes(), UTF_8);
-        }
+        return Host.page(statusPort, path);
     }
 
     /** Like a real client's, its tries outlast the fault. */
