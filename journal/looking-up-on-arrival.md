@@ -24,8 +24,10 @@ One thread does the look-ups, and ends when idle. If it was kept waiting for 200
 | What is left | The hook |
 |---|---|
 | The file's own directory | Refuses that fetch |
+| The file, under a directory that was renamed in place | Closes the connection. Waiting for it failed `TwinsIT`, whose outage outlasts any wait |
 | A directory further up, which has changed since the request came | Serves the other fetches, and looks again each second. It refuses after as long as a client's retries would last, by the server's settings |
 | Anything else, such as a bare mount point | Closes the connection |
 
-The wait is for a directory that was moved, which no path tells from a deleted one. A descriptor on each directory would, but there can be thousands, and they would keep `umount` from working.
+The wait is for a directory that was moved elsewhere, which no path tells from a deleted one. If it stays away for longer, a client with more retries than the server's settings loses them.
+A descriptor on each directory would, but there can be thousands, and they would keep `umount` from working.
 Taking the executor's own directory as proof failed its test, since that can be the mount point.

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.Paths;
+import java.util.stream.Stream;
 
 /**
  * Says why Spark has failed to open a file, on the thread that tried. It matters since a client tries again after a closed
@@ -17,6 +19,8 @@ import java.nio.file.Paths;
 final class MissingFiles {
     /** A request can be this late without the hook too, as when TCP sends it again. */
     private static final long PROMPT_NANOS = MILLISECONDS.toNanos(200);
+
+    private static final int NEIGHBOURS_MAX = 1024;
 
     private MissingFiles() {}
 
@@ -41,7 +45,7 @@ final class MissingFiles {
     }
 
     /**
-     * Whether a directory above it was deleted or moved, on a disk that is still there. The nearest that is left has then changed
+     * Whether a directory above it was deleted or moved out of sight, on a disk that is still there. The nearest that is left has then changed
      * since the request came, as a bare mount point has not.
      */
     static boolean hasLostItsDirectory(Path file, long askedNanos) {
@@ -51,12 +55,19 @@ final class MissingFiles {
                 if (isDeleted(lost)) {
                     long changedMillis =
                             Files.getLastModifiedTime(lost.resolveSibling(".")).toMillis();
-                    return changedMillis > askedMillis;
+                    return changedMillis > askedMillis && !wasRenamed(lost, file);
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             // Then the disk is failing.
         }
         return false;
+    }
+
+    private static boolean wasRenamed(Path directory, Path file) throws IOException {
+        Path within = directory.relativize(file);
+        try (Stream<Path> neighbours = Files.list(directory.resolveSibling("."))) {
+            return neighbours.limit(NEIGHBOURS_MAX).anyMatch(other -> Files.exists(other.resolve(within)));
+        }
     }
 }
