@@ -12,6 +12,7 @@
 |---|---|---|
 | 40 real agents, 4.8 million live | 1,061 MB | 814 MB |
 | `bench storm --hosts 100 --live 12500000`, with unplanned failovers | Over 1,600 MB | 1,063 MB, without that last change |
+| The same in larger storms, on four cores, with one handover, as it reached that many | Not run | 881 MB |
 
 **Cost.** A small cluster's controller collects more often with millions live. A snapshot can take longer.
 
