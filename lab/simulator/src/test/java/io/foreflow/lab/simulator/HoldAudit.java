@@ -5,69 +5,63 @@ import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.simulator.fetch.BlockFetch;
 import io.foreflow.lab.simulator.fetch.Connection;
 import io.foreflow.lab.simulator.fetch.FetchWatcher;
-import io.foreflow.lab.simulator.flow.Flow;
+import io.foreflow.lab.simulator.flow.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * Judges each hold of a night without faults by what had been asked of the hardware, and knows nothing of the scheduler.
- * A hold may last a minute only if the fetch's disk, or a link on its way, had a minute's work waiting at some time in it.
- * Time in which the network kept the fetch from its disk does not count.
+ * Judges each hold of a night by what had been asked of the disks, and knows nothing of the scheduler. A hold may last a minute only
+ * if the fetch's disk, or one that it waited behind, could not have served its queue in that time. The network excuses nothing.
  */
 final class HoldAudit implements FetchWatcher {
+    private static final long SECOND_NANOS = 1_000_000_000;
     private static final double MINUTE = 60;
 
-    /** What hardware gives in practice of its best rate, since no scheduler knows its limits or shares it perfectly. */
-    private static final double EFFICIENCY = 0.9;
-
-    /** So many streams are safe to try on a disk whose knee is not known. */
-    private static final int USUAL_KNEE = 4;
-
-    /** With this much work waiting at a disk or a link, no order is sure to serve Hadoop's requests before their last limit. */
+    /** With this much work waiting at a disk, no order is sure to serve Hadoop's requests before their last limit. */
     private static final double HADOOP_EXPIRY_SECONDS = 160;
 
-    private record Resource(String kind, int number) {}
-
-    /** The time that one resource needs, at its best rate, for the fetches that are open. */
+    /** The time that one disk needs, at its best rate, for the fetches that are open. */
     private static final class Work {
         double seconds;
-        long overMinuteNanos = -1;
-        long overExpiryNanos = -1;
+
+        // By the second of the night.
+        final NavigableMap<Long, Double> mostSeconds = new TreeMap<>();
+        final NavigableMap<Long, Double> lostToFaults = new TreeMap<>();
 
         void add(double moreSeconds, long nowNanos) {
-            double most = Math.max(seconds, seconds + moreSeconds);
+            mostSeconds.merge(nowNanos / SECOND_NANOS, Math.max(seconds, seconds + moreSeconds), Math::max);
             seconds += moreSeconds;
-            overMinuteNanos = most >= EFFICIENCY * MINUTE ? nowNanos : overMinuteNanos;
-            overExpiryNanos = most >= HADOOP_EXPIRY_SECONDS ? nowNanos : overExpiryNanos;
+        }
+
+        /** Its longest queue since then, and the time that faults have taken from it. */
+        double neededSince(long nanos) {
+            long second = nanos / SECOND_NANOS;
+            return mostSeconds.tailMap(second).values().stream().reduce(seconds, Math::max)
+                    + lostToFaults.tailMap(second).values().stream().reduce(0.0, Double::sum);
         }
     }
 
-    private static final class Hold {
-        final long arrivedNanos;
-        int blockedSeconds;
-
-        Hold(long arrivedNanos) {
-            this.arrivedNanos = arrivedNanos;
-        }
-    }
+    /** @param behind for each of its seconds, the disks of the blocks that were in its way on its connection */
+    private record Hold(long arrivedNanos, List<List<Work>> behind) {}
 
     private final Cluster cluster;
-    private final Map<Resource, Work> work = new HashMap<>();
+    private final Map<SimulatedDisk, Work> work = new HashMap<>();
     private final Map<BlockFetch, Hold> holds = new HashMap<>();
     private final List<String> tooLong = new ArrayList<>();
+    private long secondsPassed;
     private int hadoopExpiries;
     private int expiriesAtSwampedDisks;
-    private int expiriesBehindSwampedLinks;
 
     HoldAudit(Cluster cluster) {
         this.cluster = cluster;
     }
 
-    /** The holds that lasted a minute at a disk that could serve its queue. */
+    /** The holds that lasted a minute though the disks could serve their queues. */
     List<String> tooLong() {
         return tooLong;
     }
@@ -82,129 +76,76 @@ final class HoldAudit implements FetchWatcher {
         return expiriesAtSwampedDisks;
     }
 
-    /** How many of the others waited for the network, on a way that could not have carried them in time. */
-    int expiriesBehindSwampedLinks() {
-        return expiriesBehindSwampedLinks;
-    }
-
     @Override
     public void arrived(BlockFetch fetch, long nowNanos) {
-        costsOf(fetch).forEach((resource, seconds) -> workOf(resource).add(seconds, nowNanos));
-        workOf(pathOf(fetch)).add(pathSeconds(fetch), nowNanos);
-        holds.put(fetch, new Hold(nowNanos));
+        workOf(fetch).add(secondsFor(fetch), nowNanos);
+        holds.put(fetch, new Hold(nowNanos, new ArrayList<>()));
     }
 
     @Override
     public void ended(BlockFetch fetch, long nowNanos) {
-        costsOf(fetch).forEach((resource, seconds) -> workOf(resource).add(-seconds, nowNanos));
-        workOf(pathOf(fetch)).add(-pathSeconds(fetch), nowNanos);
-        holds.remove(fetch);
+        // One that is given up was held until then.
+        if (holds.containsKey(fetch)) {
+            released(fetch, nowNanos);
+        }
+        workOf(fetch).add(-secondsFor(fetch), nowNanos);
     }
 
     @Override
     public void secondPassed() {
-        holds.forEach((fetch, hold) ->
-                hold.blockedSeconds += waitsForConnection(fetch) || isFullOfStarvedStreams(fetch) ? 1 : 0);
+        secondsPassed++;
+        work.forEach((disk, own) -> {
+            if (disk.capacityShare() < 1) {
+                own.lostToFaults.put(secondsPassed, 1 - disk.capacityShare());
+            }
+        });
+        holds.forEach((fetch, hold) -> hold.behind.add(inTheWayOf(fetch)));
     }
 
-    /** The server sends one block at a time, and a stream's in order, so a wait for the network or another disk is not its own disk's doing. */
-    private boolean waitsForConnection(BlockFetch fetch) {
+    /** The server sends one block at a time, and a stream's in order. */
+    private List<Work> inTheWayOf(BlockFetch fetch) {
         Connection connection = fetch.socket();
-        BlockFetch firstOfStream = connection.fetches().stream()
+        Work first = workOf(connection.fetches().stream()
                 .filter(other -> other.reducer() == fetch.reducer() && holds.containsKey(other))
                 .findFirst()
-                .orElseThrow();
-        if (firstOfStream.output().disk() != fetch.output().disk()) {
-            return true;
-        } else if (!connection.isBusy()) {
-            return false;
-        }
-        BlockFetch sent = connection.beingSent();
-        Flow flow = sent.flow();
-        return (flow != null && flow.isHeldBack())
-                || sent.output().disk() != fetch.output().disk();
-    }
-
-    /** Another stream would collapse the disk as soon as the network let these go on. */
-    private boolean isFullOfStarvedStreams(BlockFetch fetch) {
-        List<Flow> flows = new ArrayList<>();
-        fetch.disk().forEachFlow(flows::add);
-        return flows.size() >= Math.min(USUAL_KNEE, cluster.disk().knee())
-                && flows.stream().allMatch(Flow::isHeldBack);
+                .orElseThrow());
+        return connection.isBusy() ? List.of(first, workOf(connection.beingSent())) : List.of(first);
     }
 
     @Override
     public void released(BlockFetch fetch, long nowNanos) {
         Hold hold = holds.remove(fetch);
-        double seconds = (double) (nowNanos - hold.arrivedNanos) / 1e9;
-        boolean isShortAtDisk = seconds - hold.blockedSeconds < MINUTE;
+        double seconds = (double) (nowNanos - hold.arrivedNanos) / SECOND_NANOS;
+        if (seconds < MINUTE) {
+            return;
+        }
+        double neededSeconds = workOf(fetch).neededSince(hold.arrivedNanos);
         if (nowNanos - hold.arrivedNanos >= HoldLimit.nanosFor(fetch)
                 && fetch.output().isKeptAliveByTrickle()) {
             hadoopExpiries++;
-            Predicate<Resource> wasSwamped = resource -> workOf(resource).overExpiryNanos >= hold.arrivedNanos;
-            if (wasSwamped.test(diskOf(fetch))) {
-                expiriesAtSwampedDisks++;
-            } else if (isShortAtDisk
-                    && (wasSwamped.test(pathOf(fetch))
-                            || costsOf(fetch).keySet().stream().anyMatch(wasSwamped))) {
-                expiriesBehindSwampedLinks++;
-            }
+            expiriesAtSwampedDisks += neededSeconds >= HADOOP_EXPIRY_SECONDS ? 1 : 0;
         }
-        if (isShortAtDisk) {
-            return;
-        }
-        List<Work> needed = costsOf(fetch).keySet().stream().map(this::workOf).toList();
-        if (needed.stream().allMatch(one -> one.overMinuteNanos < hold.arrivedNanos)) {
+        long behindSwampedSeconds = hold.behind.stream()
+                .filter(disks -> disks.stream().anyMatch(disk -> disk.neededSince(hold.arrivedNanos) >= MINUTE))
+                .count();
+        if (neededSeconds < MINUTE && seconds - (double) behindSwampedSeconds >= MINUTE) {
             tooLong.add(String.format(
                     Locale.ROOT,
-                    "%d bytes on host %d, for %.1f s from %.1f s",
+                    "%d bytes on host %d, for %.1f s from %.1f s, at a disk that needed %.1f s",
                     fetch.sizeBytes(),
                     fetch.output().host(),
                     seconds,
-                    (double) hold.arrivedNanos / 1e9));
+                    (double) hold.arrivedNanos / SECOND_NANOS,
+                    neededSeconds));
         }
     }
 
-    private Work workOf(Resource resource) {
-        return work.computeIfAbsent(resource, key -> new Work());
+    private Work workOf(BlockFetch fetch) {
+        return work.computeIfAbsent(fetch.disk(), disk -> new Work());
     }
 
-    private Resource diskOf(BlockFetch fetch) {
-        return new Resource(
-                "disk",
-                fetch.output().host() * cluster.disksPerHost() + fetch.output().disk());
-    }
-
-    private Resource pathOf(BlockFetch fetch) {
-        return new Resource("path", fetch.output().host() * cluster.hosts() + fetch.destination());
-    }
-
-    /** A reply crosses one spine, however many there are. */
-    private double pathSeconds(BlockFetch fetch) {
-        return cluster.rackOf(fetch.output().host()) == cluster.rackOf(fetch.destination())
-                ? 0
-                : (double) fetch.sizeBytes() / (double) cluster.uplink().bytesPerSecond();
-    }
-
-    /** In seconds. */
-    private Map<Resource, Double> costsOf(BlockFetch fetch) {
-        int from = fetch.output().host();
-        int to = fetch.destination();
-        double bytes = (double) fetch.sizeBytes();
-        Map<Resource, Double> costs = new HashMap<>();
-        costs.put(
-                diskOf(fetch),
-                (double) cluster.disk().seek().toNanos() / 1e9
-                        + bytes / cluster.disk().bytesPerSecond(1));
-        // A fetch for the host itself needs no link, but queues behind those that do.
-        double linkSeconds = from == to ? 0 : bytes / (double) cluster.nic().bytesPerSecond();
-        costs.put(new Resource("out of host", from), linkSeconds);
-        costs.put(new Resource("into host", to), linkSeconds);
-        if (cluster.rackOf(from) != cluster.rackOf(to)) {
-            double seconds = bytes / (double) cluster.uplink().bytesPerSecond() / cluster.spines();
-            costs.put(new Resource("out of rack", cluster.rackOf(from)), seconds);
-            costs.put(new Resource("into rack", cluster.rackOf(to)), seconds);
-        }
-        return costs;
+    private double secondsFor(BlockFetch fetch) {
+        return (double) cluster.disk().seek().toNanos() / SECOND_NANOS
+                + (double) fetch.sizeBytes() / cluster.disk().bytesPerSecond(1);
     }
 }

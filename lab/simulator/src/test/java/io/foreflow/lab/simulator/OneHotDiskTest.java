@@ -35,7 +35,7 @@ class OneHotDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {20, 24, 29, 32, 40})
+    @ValueSource(ints = {16, 20, 24, 29, 32, 40})
     void noLaterFetchIsHeldForAMinute(int megabytes) {
         assertThat(holdsOfAMinute(megabytes)).isEmpty();
     }
@@ -44,12 +44,6 @@ class OneHotDiskTest {
     @ExpectedToFail(value = "later fetches wait behind that collapse", withExceptions = AssertionError.class)
     void norIsOneWithVeryLittleMemory() {
         assertThat(holdsOfAMinute(8)).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "one later fetch waits just over a minute", withExceptions = AssertionError.class)
-    void norIsOneWithTwiceThat() {
-        assertThat(holdsOfAMinute(16)).isEmpty();
     }
 
     private static List<String> holdsOfAMinute(int megabytes) {

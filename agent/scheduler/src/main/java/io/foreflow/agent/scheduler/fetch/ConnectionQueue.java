@@ -43,6 +43,9 @@ public final class ConnectionQueue {
     /** When its client last had what restarts its timeout, or began to wait. */
     long progressedNanos;
 
+    /** When the server last sent a byte, or began to owe some. */
+    long movedNanos;
+
     /** The fetch that {@link QuietConnections} has chosen since. */
     @Nullable
     Read keepAlive;
@@ -77,6 +80,7 @@ public final class ConnectionQueue {
     }
 
     void released(Read read) {
+        movedNanos = owedBytes == 0 ? read.releasedNanos : movedNanos;
         releasedArrivalNanos = read.arrivedNanos;
         if (read.stage == Read.Stage.RUNNING) {
             misses++;
@@ -154,6 +158,11 @@ public final class ConnectionQueue {
 
     public long quietNanos(long nowNanos) {
         return nowNanos - progressedNanos;
+    }
+
+    /** Whether the server has long been unable to send a byte of what it was given. */
+    public boolean isStuck(long nowNanos) {
+        return owedBytes > 0 && nowNanos - movedNanos > Deadlines.SILENT_NANOS;
     }
 
     public boolean holdsOverdue(long nowNanos) {

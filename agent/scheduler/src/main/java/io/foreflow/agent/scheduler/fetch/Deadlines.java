@@ -22,6 +22,9 @@ public final class Deadlines {
     /** No hold lasts this long at a disk that could serve its queue in that time. */
     public static final long HOLD_NANOS = 60 * SECOND_NANOS;
 
+    /** The next tick may come too late for that. */
+    static final long LAST_TICK_NANOS = HOLD_NANOS - 3 * SECOND_NANOS / 2;
+
     /** A fetch goes before all others, with time left for the streams in its way to finish. */
     public static final long OVERDUE_NANOS = 46 * SECOND_NANOS;
 

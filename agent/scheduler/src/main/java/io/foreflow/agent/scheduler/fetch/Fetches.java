@@ -111,6 +111,7 @@ public final class Fetches {
 
     public void progressed(Read read, long bytes, long nowNanos) {
         if (bytes > 0 && !read.isHeld()) {
+            read.connection.movedNanos = nowNanos;
             addOwed(read.connection, -Math.min(bytes, read.remainingBytes()));
         }
         if (bytes > 0 && read.output.file.isKeptAliveByTrickle()) {
@@ -198,6 +199,9 @@ public final class Fetches {
                 .toList()) {
             if (read.isHeld() && hasExpired(read, nowNanos)) {
                 deadlinesExpired++;
+                release(read, nowNanos);
+            } else if (read.isHeld() && hasHadItsMinute(read, nowNanos)) {
+                read.reachedLastLimit = true;
                 release(read, nowNanos);
             } else if (read.connection.isOvertaken(read, nowNanos)) {
                 unrouted.add(read);
@@ -357,6 +361,13 @@ public final class Fetches {
             return BlockCache.State.LOADED;
         }
         return cache.stateOf(read.output, read.firstPartition, read.endPartition);
+    }
+
+    private boolean hasHadItsMinute(Read read, long nowNanos) {
+        return nowNanos - read.arrivedNanos >= Deadlines.LAST_TICK_NANOS
+                && read.connection.isNextInStream(read)
+                && (read.stage == Read.Stage.QUEUED
+                        || !(toldLimit || gates.of(read.output.disk).overload.keeps(read, nowNanos)));
     }
 
     /**

@@ -55,7 +55,7 @@ public final class Read extends DiskStream {
 
     long releasedNanos;
     boolean wasReadAhead;
-    /** Its caller has let it go, though its disk had no place for it. */
+    /** A limit on holds has let it go, though it had no turn at its disk. */
     boolean reachedLastLimit;
 
     /** When it arrived, or last made progress. */

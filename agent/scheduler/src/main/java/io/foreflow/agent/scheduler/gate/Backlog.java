@@ -65,7 +65,11 @@ public final class Backlog {
 
     /** The time that all of it needs. */
     public double nanos() {
-        return cost.nanosFor(all.bytes, all.seeks);
+        return nanos(cost);
+    }
+
+    double nanos(Cost other) {
+        return other.nanosFor(all.bytes, all.seeks);
     }
 
     /**

@@ -61,6 +61,7 @@ public final class DiskGate {
     public final FirstTier firstTier = new FirstTier();
     private final List<DiskStream> running = new ArrayList<>();
 
+    public final Overload overload = new Overload(this, running);
     public final DiskProfile profile;
     public final KernelQueue kernel;
     public final int disk;
@@ -213,6 +214,7 @@ public final class DiskGate {
                 .distinct()
                 .mapToLong(stream -> stream instanceof Read read && !read.heldBack ? read.remainingBytes() : 0)
                 .sum();
+        overload.look(nowNanos);
         loadExpired = false;
         firstTier.age();
         overdueTicks = Math.max(0, overdueTicks - 1);

@@ -112,6 +112,17 @@ class SwampedDiskTest {
         assertThat(pulls).singleElement().matches(Pull::isReleased);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000", "0"})
+    void aReaderThatHasStoppedHasNoFetchHeldForAMinute(long memoryMegabytes) {
+        host.memoryBytes = memoryMegabytes * MB;
+        ask(1, 40, MB);
+        host.readers.get(0).bytesPerSecond = 0;
+        host.run(59.9);
+
+        assertThat(pulls).allMatch(Pull::isReleased);
+    }
+
     private void letGo(Pull pull) {
         host.release(pull);
         host.scheduler.started(pull, host.nowNanos);

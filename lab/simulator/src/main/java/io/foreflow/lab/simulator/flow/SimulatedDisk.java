@@ -57,6 +57,10 @@ public final class SimulatedDisk extends FlowList {
         return flow;
     }
 
+    public double capacityShare() {
+        return capacityShare;
+    }
+
     public void setCapacityShare(double share) {
         capacityShare = share;
         unsettle();
