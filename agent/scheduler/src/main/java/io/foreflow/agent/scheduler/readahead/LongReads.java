@@ -21,13 +21,10 @@ public final class LongReads {
     /** The fetch is released when this much has arrived. */
     private static final int FIRST_RUN_SEEKS = 8;
 
-    private static final int RUN_SEEKS = 32;
+    private static final int RUN_SEEKS = 16;
 
     /** One is being sent, one is being read, and one is queued. */
     private static final int RUNS_IN_WINDOW = 3;
-
-    /** All that a reader which takes nothing is given. */
-    private static final int FIRST_WINDOW_SEEKS = 48;
 
     /** One window takes at most this part of what is left, so that many slow readers leave room for another. */
     private static final int ROOM_DIVISOR = 4;
@@ -182,11 +179,10 @@ public final class LongReads {
         }
     }
 
-    /** A reader earns a longer window by taking bytes. */
     private long wantedBytes(Read read) {
         return Math.min(
                 read.remainingBytes(),
-                Math.min(RUNS_IN_WINDOW * RUN_SEEKS * seekBytes, FIRST_WINDOW_SEEKS * seekBytes + read.sentBytes()));
+                RUNS_IN_WINDOW * RUN_SEEKS * seekBytes);
     }
 
     /** With less, its runs would give no more than a disk that has collapsed. */

@@ -327,7 +327,7 @@ class KernelQueueTest {
 
         for (long sent = 0; sent < 200 * MB; sent += MB) {
             host.finishRuns();
-            assertThat(host.readOnBytes).isBetween(Math.min(200 * MB, sent + 30 * MB), sent + 96 * MB);
+            assertThat(host.readOnBytes).isBetween(Math.min(200 * MB, sent + 32 * MB), sent + 48 * MB);
             host.scheduler.progressed(fetch, MB, host.nowNanos);
             host.scheduler.advance(host.nowNanos);
         }
