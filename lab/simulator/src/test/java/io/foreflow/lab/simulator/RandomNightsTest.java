@@ -93,6 +93,14 @@ class RandomNightsTest {
         nightsOnSlowLinks().forEach(seed -> check(seed, 1, Policy.FOREFLOW));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the outage makes the disks seem to have minutes of work",
+            withExceptions = AssertionError.class)
+    void soDoesOneWhoseSwitchIsPausedForOverAMinute() {
+        check(5_000_802, 1, Policy.FOREFLOW);
+    }
+
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
     @ParameterizedTest
     @ValueSource(longs = {710_000_010_128L, 2273, 3458, 4539})

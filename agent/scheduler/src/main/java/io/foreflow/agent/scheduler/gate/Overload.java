@@ -16,6 +16,7 @@ public final class Overload {
     private final DiskGate gate;
     private final List<DiskStream> running;
     private double workNanos;
+    private boolean isAnyHeldBack;
     private boolean wasSwamped;
     private long swampedNanos;
 
@@ -28,6 +29,8 @@ public final class Overload {
     /** Call it about once a second. */
     void look(long nowNanos) {
         workNanos = gate.queue.misses.nanos(gate.profile::nanosFor) + gate.profile.nanosFor(gate.queue.flowingBytes, 0);
+        isAnyHeldBack = false;
+        gate.forEachReleased(read -> isAnyHeldBack |= read.heldBack);
         if (workNanos >= Deadlines.HOLD_NANOS) {
             wasSwamped = true;
             swampedNanos = nowNanos;
@@ -48,8 +51,7 @@ public final class Overload {
 
     private boolean seemsHung(long nowNanos) {
         return gate.hasGivenNothing(Deadlines.SILENT_NANOS, nowNanos)
-                && (gate.loadingBytes() > 0
-                        || (gate.isBusy() && running.stream().noneMatch(stream -> stream.heldBack)));
+                && (gate.loadingBytes() > 0 || (gate.isBusy() && !isAnyHeldBack));
     }
 
     /** The server reads one block at a time for each. */

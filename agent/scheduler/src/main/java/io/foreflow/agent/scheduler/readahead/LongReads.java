@@ -180,9 +180,7 @@ public final class LongReads {
     }
 
     private long wantedBytes(Read read) {
-        return Math.min(
-                read.remainingBytes(),
-                RUNS_IN_WINDOW * RUN_SEEKS * seekBytes);
+        return Math.min(read.remainingBytes(), RUNS_IN_WINDOW * RUN_SEEKS * seekBytes);
     }
 
     /** With less, its runs would give no more than a disk that has collapsed. */
