@@ -154,6 +154,7 @@ public final class Registrar implements AutoCloseable {
     }
 
     private void follow(RosterReplica replica, Consumer<Topology> changed) {
+        signing.ifPresent(present -> replica.controller().signsWith(present.authoritySeconds()));
         boolean knows = heededVersion >= 0 || replica.isCaughtUpFollower();
         Roster roster = heededVersion < 0 ? replica.newestRoster() : replica.roster();
         if (!knows) {

@@ -49,6 +49,11 @@ final class Signing {
         return settings;
     }
 
+    /** The first second of the authority that it signs with. */
+    long authoritySeconds() {
+        return signer.authority().getNotBefore().toInstant().getEpochSecond();
+    }
+
     TlsFiles ownFiles() {
         TlsFiles pair = TlsFiles.in(replica.directory(), self.toString());
         return new TlsFiles(settings.authority(), pair.certificate(), pair.key());

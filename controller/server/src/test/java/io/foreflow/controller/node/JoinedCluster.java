@@ -102,6 +102,7 @@ final class JoinedCluster implements AutoCloseable {
         return startWith("join: {authority: certs/authority.pem, key: certs/authority.key, " + joinKeys + "}");
     }
 
+    /** {@code $ID} stands for each one's number. */
     JoinedCluster startWith(String controllersKeys) throws InterruptedException {
         keys = controllersKeys;
         for (int id = 0; id < peers.size(); id++) {
@@ -114,7 +115,12 @@ final class JoinedCluster implements AutoCloseable {
     void startController(int id) throws InterruptedException {
         String settings =
                 "%s\nlisten: %s\nstatus: %s\nreplica: {id: %d, peers: %s, directory: replica%4$d, election_timeout: 1s}"
-                        .formatted(keys, listens.get(id), statuses.get(id), id, peers);
+                        .formatted(
+                                keys.replace("$ID", Integer.toString(id)),
+                                listens.get(id),
+                                statuses.get(id),
+                                id,
+                                peers);
         controllers.put(id, new ControllerNode(read(settings, ControllerConfig.class), logs));
     }
 

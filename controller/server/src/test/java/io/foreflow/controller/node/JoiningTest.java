@@ -156,6 +156,28 @@ class JoiningTest {
         }
     }
 
+    @Test
+    void aChangeOfAuthorityReachesTheHostsThoughTheLeaderHasMissedIt() throws Exception {
+        try (JoinedCluster cluster = new JoinedCluster(3)) {
+            for (int id = 0; id < 3; id++) {
+                giveAuthority(cluster, id);
+            }
+            Host host = cluster.startWith("join: {authority: $ID.pem, key: $ID.key}")
+                    .join("a")
+                    .leased();
+            int leader = cluster.leader().id();
+            Authority authority = Authority.existing(cluster.certificates);
+
+            authority.replace();
+            giveAuthority(cluster, (leader + 1) % 3);
+            giveAuthority(cluster, (leader + 2) % 3);
+
+            patiently()
+                    .until(() -> !authority.signer().isDue(host.certificates().own(), Instant.now()));
+            host.leased();
+        }
+    }
+
     /** A read of a pipe that nobody writes never ends. */
     @Test
     void hostsJoinAndOrdersAreObeyedWhileTheDiskOfTheAuthoritysKeyHangs() throws Exception {
@@ -257,6 +279,14 @@ class JoiningTest {
 
                 assertThat(admits(port, stolen)).isFalse();
             }
+        }
+    }
+
+    private static void giveAuthority(JoinedCluster cluster, int id) throws IOException {
+        for (String suffix : List.of(".pem", ".key")) {
+            DurableFile.write(
+                    cluster.root.resolve(id + suffix),
+                    Files.readString(cluster.certificates.resolve("authority" + suffix)));
         }
     }
 
