@@ -13,5 +13,6 @@ If it is dead, refusing this one leaves a sound host without a lease. Only the r
 | **The MAC address of the holder's card** | A crash keeps it, and two machines on one network cannot share it. Only one card counts, since a bridge's address may be in the image |
 
 Both still wait until the holder has been away for 5 s, so a copy that is already asking does not win the race after a failover or a quick restart.
+That was too short for a copy that [had run beside the holder](bugs/clone-ousts-restarting-original.md), which now waits 120 s.
 
 A crash after which address and card are both new looks exactly like a copy beside an original that is cut off. It waits for its lease, but the roster takes its address within seconds, so `mode` and `status` reach it.

@@ -6,6 +6,6 @@
 
 **Cause.** An agent acts on its renaming only after a rivalry or a refusal. The copy's ended process then [keeps the place and the address](rebooted-host-taken-for-clone.md) for 120 s.
 
-**Fix.** A renamed machine also restarts if it is not at the address that its files had at its start, and its token has not expired. It first waits for four questions, about 8 s, since a machine that boots may pass through several names. With no wait, the case could not be set up. An agent that ends [gives up its place](rebooted-host-taken-for-clone.md).
+**Fix.** A renamed machine also restarts if it is not at the address that its files had at its start, and [a leader has taken its new name](renamed-host-quits-for-good.md). It first waits for four questions, about 8 s, since a machine that boots may pass through several names. With no wait, the case could not be set up. An agent that ends [gives up its place](rebooted-host-taken-for-clone.md).
 
 **Test.** `FaultyHostTest.aRenamedMachineRestartsOnlyIfItHasMovedAndCouldJoinAgain` and `CopiedAgentTest`.

@@ -126,8 +126,8 @@ public final class AgentClient implements Reports, AutoCloseable {
     }
 
     /** See {@link Receiver#leave}. Unlike other methods, it may call back. */
-    public void leave() {
-        receiver().leave(System.nanoTime());
+    public void leave(boolean isRenamed) {
+        receiver().leave(isRenamed, System.nanoTime());
     }
 
     /** Safe from any thread. */

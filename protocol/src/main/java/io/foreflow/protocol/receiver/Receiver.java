@@ -79,7 +79,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private boolean guided;
 
     private Supplier<List<Machine.Card>> cards = List::of;
-    private boolean hasLeft;
+    private Close closing = Close.getDefaultInstance();
     private long leasedNonces;
     private long incarnation;
     private long lastSessionId;
@@ -177,8 +177,8 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     }
 
     /** Tells the leader that this process is ending, so that its place need not be kept. It opens no further session. */
-    public final void leave(long nowNanos) {
-        hasLeft = true;
+    public final void leave(boolean isRenamed, long nowNanos) {
+        closing = Close.newBuilder().setForGood(true).setRenamed(isRenamed).build();
         if (session != null) {
             end(Lapse.CLOSED, nowNanos);
         }
@@ -310,7 +310,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private void open(long nowNanos) {
         int controller = replicas.likeliestLeader();
         long term = replicas.termOf(controller);
-        if (term != 0 && !hasLeft && safeguards.fence().admits(new Epoch(term, Long.MAX_VALUE), held)) {
+        if (term != 0 && !closing.getForGood() && safeguards.fence().admits(new Epoch(term, Long.MAX_VALUE), held)) {
             Lease lease = new Lease(safeguards.leaseNanos(), nowNanos);
             backoff.opened(term > triedTerm, nowNanos);
             triedTerm = term;
@@ -435,7 +435,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     private void end(Lapse cause, long nowNanos) {
         boolean wasResumed = isResumed();
-        send(ToController.newBuilder().setClose(Close.newBuilder().setForGood(hasLeft)));
+        send(ToController.newBuilder().setClose(closing));
         session = null;
         backoff.ended(nowNanos);
         if (wasResumed) {

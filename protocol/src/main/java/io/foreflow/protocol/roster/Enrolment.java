@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -46,6 +45,7 @@ public final class Enrolment {
 
     private final JoinSettings settings;
     private final Supplier<JoinedFiles> presentFiles;
+    private final Supplier<Enrolment> anew;
     private final RosterClient client;
     private final Whereabouts whereabouts;
     private final Errand saving = new Errand("roster-copy", "Keeping a copy of the roster", this::saveNewest);
@@ -92,6 +92,7 @@ public final class Enrolment {
             List<Address> controllers,
             BiFunction<String, String, Optional<String>> racks) {
         this.presentFiles = presentFiles;
+        this.anew = () -> new Enrolment(settings, presentFiles, controllers, racks);
         this.settings = settings;
         this.whereabouts = new Whereabouts(settings, controllers, racks, Whereabouts.Addresses.OF_THIS_MACHINE);
         this.files = presentFiles.get();
@@ -132,6 +133,8 @@ public final class Enrolment {
                         network.certificates().orElseThrow().own())
                 .map(Member::getAddress)
                 .orElse("");
+        Errand joiningAnew =
+                new Errand("roster-name", "Joining under this machine's new name", () -> joinAnew(restart));
         Chores.Step step = () -> {
             Certificates own = network.certificates().orElseThrow();
             if (joinedAs.map(first -> first.key().equals(own.key())).orElse(true)) {
@@ -144,13 +147,15 @@ public final class Enrolment {
                         .last()
                         .filter(place -> !place.address().equals(addressAtStart))
                         .isPresent();
-                restartIfRenamed(
-                        restart,
-                        () -> rivalry.isPresent()
-                                || (hasMoved && renamedQuestions >= RENAMED_QUESTIONS_MIN && couldJoinAgain()));
+                renamedQuestions = isRenamed() ? renamedQuestions + 1 : 0;
+                if (rivalry.isPresent()) {
+                    restartIfRenamed(restart);
+                } else if (hasMoved && renamedQuestions >= RENAMED_QUESTIONS_MIN) {
+                    joiningAnew.send();
+                }
                 keepUp(own, changed, restart);
             } catch (RosterClient.RefusedException e) {
-                restartIfRenamed(restart, () -> true);
+                restartIfRenamed(restart);
                 listen(own);
                 throw e;
             } finally {
@@ -160,6 +165,11 @@ public final class Enrolment {
         return new RosterWatch(network, client, guide, step, () -> rivalry.or(saving::failure)
                         .or(looking::failure))
                 .start();
+    }
+
+    /** Whether the machine has another name than the one that this process serves under. Safe from any thread. */
+    public boolean isRenamed() {
+        return !presentFiles.get().equals(files);
     }
 
     private boolean hasJoined() {
@@ -240,20 +250,23 @@ public final class Enrolment {
      * A machine that is made from an image often gets its own name only after its agent has started. One that shows no sign of being a
      * copy runs on under its old name, since a restart cancels its transfers.
      */
-    private void restartIfRenamed(Runnable restart, BooleanSupplier isWorthIt) {
-        String name = presentFiles.get().name();
-        renamedQuestions = name.equals(files.name()) ? 0 : renamedQuestions + 1;
-        if (renamedQuestions > 0 && isWorthIt.getAsBoolean()) {
-            LOG.warn("Stopping, to be started again: this machine is now named {}", name);
+    private void restartIfRenamed(Runnable restart) {
+        if (isRenamed()) {
+            LOG.warn(
+                    "Stopping, to be started again: this machine is now named {}",
+                    presentFiles.get().name());
             restart.run();
         }
     }
 
-    private boolean couldJoinAgain() {
-        try {
-            return isGood(settings.readCredentials());
-        } catch (BadInputException removed) {
-            return false;
+    /** It restarts only once a leader has taken the new name, since an agent that waits to join schedules nothing. */
+    private void joinAnew(Runnable restart) throws IOException {
+        Enrolment next = anew.get();
+        try (next.client) {
+            if (!next.files.equals(files)) {
+                next.enrol();
+                restartIfRenamed(restart);
+            }
         }
     }
 

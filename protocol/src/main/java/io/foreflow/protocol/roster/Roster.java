@@ -61,6 +61,8 @@ public record Roster(long version, List<Member> members, Charter charter) {
     public Extent extent() {
         return Extent.newBuilder()
                 .setHosts(members.size())
+                .setGenerations(
+                        members.stream().mapToLong(Member::getGeneration).sum())
                 .setVoiding(charter.getVoiding())
                 .setLetIns(charter.getBarsCount() - (int) standingBars().count())
                 .build();
@@ -71,7 +73,8 @@ public record Roster(long version, List<Member> members, Charter charter) {
         Extent own = extent();
         return own.getHosts() < other.getHosts()
                 || own.getVoiding() < other.getVoiding()
-                || own.getLetIns() < other.getLetIns();
+                || own.getLetIns() < other.getLetIns()
+                || own.getGenerations() < other.getGenerations();
     }
 
     /** Takes a pass over the hosts, so keep the result. Steering needs a topology file, so this has one spine and no marks. */

@@ -42,6 +42,7 @@ import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.client.AgentClient;
+import io.foreflow.protocol.roster.Enrolment;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.Assignments;
@@ -219,8 +220,9 @@ final class Agent {
 
     /** Saves what has been measured, if the loop and the disk allow that soon. It blocks. */
     void stop() {
+        boolean isRenamed = cluster.enrolment().filter(Enrolment::isRenamed).isPresent();
         loop.execute(() -> {
-            control.leave();
+            control.leave(isRenamed);
             bookmark.ifPresent(present -> present.save(control.committed()));
             stopped.complete(null);
         });

@@ -4,6 +4,7 @@ import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.Machine;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,6 +22,7 @@ final class Holders {
     /** With no transfers at stake, it need only outlast a failover or a restart. */
     private static final int IDLE_ABSENCE_SECONDS = 5;
 
+    private static final int RIVALS_MAX = 64;
     private static final Logger LOG = LoggerFactory.getLogger(Holders.class);
 
     private final Ledger ledger;
@@ -65,15 +67,33 @@ final class Holders {
         } else if (!Objects.equals(loggedIncarnations.put(host, join.getIncarnation()), join.getIncarnation())) {
             LOG.warn("Two agents speak for one host: {}", objection.get());
         }
+        if (objection.isPresent() && hasSession.test(host)) {
+            admitted.computeIfPresent(
+                    host, (same, holder) -> withRival(holder, join.getMachine().getHome()));
+        }
         return objection;
     }
 
     /** Takes note that the holder, which has a session, is ending. Returns a join that tells later leaders so. */
-    Join departed(int host) {
+    Join departed(int host, boolean isRenamed) {
         Join.Builder holder = Objects.requireNonNull(admitted.get(host)).toBuilder();
-        holder.getMachineBuilder().setDeparted(true);
+        if (isRenamed) {
+            holder.clearMachine();
+        } else {
+            holder.getMachineBuilder().setDeparted(true);
+        }
         admitted.put(host, holder.build());
         return holder.build();
+    }
+
+    /** A machine that has run beside the holder is not its reboot. */
+    private static Join withRival(Join holder, long home) {
+        Join.Builder noted = holder.toBuilder();
+        List<Long> rivals = holder.getMachine().getRivalsList();
+        if (rivals.size() < RIVALS_MAX && !rivals.contains(home)) {
+            noted.getMachineBuilder().addRivals(home);
+        }
+        return noted.build();
     }
 
     private boolean keeps(int host, Join holder, Join joiner) {
@@ -90,6 +110,10 @@ final class Holders {
             return false;
         }
         int seconds = absence.silentSeconds(host);
+        // A dead holder's session lingers, so only a farewell shows that it was alive beside them.
+        if (held.getDeparted() && held.getRivalsList().contains(other.getHome())) {
+            return seconds <= SilenceWatch.LIMIT_SECONDS;
+        }
         return seconds <= IDLE_ABSENCE_SECONDS
                 || (seconds <= SilenceWatch.LIMIT_SECONDS
                         && !held.getDeparted()

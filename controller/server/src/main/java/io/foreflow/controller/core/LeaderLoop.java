@@ -155,9 +155,12 @@ final class LeaderLoop {
             if (sessionTable.isCurrent(session)) {
                 rollCall.answered(session.host());
             }
-        } else if (request instanceof PeerEvent.Departed) {
+        } else if (request instanceof PeerEvent.Departed departed) {
             if (sessionTable.isCurrent(session)) {
-                proposals.add(joinOf(session, holders.departed(session.host())), committed -> {}, nowNanos);
+                proposals.add(
+                        joinOf(session, holders.departed(session.host(), departed.isRenamed())),
+                        committed -> {},
+                        nowNanos);
             }
         } else if (!(request instanceof PeerEvent.Admitted admitted)) {
             end(session);

@@ -273,7 +273,8 @@ public final class Peer {
             }
             case CLOSE -> {
                 if (message.getClose().getForGood() && current.isAgent()) {
-                    shard.submit(new PeerEvent.Departed(current));
+                    shard.submit(
+                            new PeerEvent.Departed(current, message.getClose().getRenamed()));
                 }
                 endSession();
             }

@@ -27,7 +27,7 @@ sealed interface PeerEvent {
     record ConfirmedLedger(Session session) implements PeerEvent {}
 
     /** The agent's process is ending. {@link Left} follows. */
-    record Departed(Session session) implements PeerEvent {}
+    record Departed(Session session, boolean isRenamed) implements PeerEvent {}
 
     record Left(Session session) implements PeerEvent {}
 

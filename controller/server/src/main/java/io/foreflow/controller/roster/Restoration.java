@@ -23,8 +23,9 @@ final class Restoration {
         }
         List<Member> members = new ArrayList<>(Bars.enforce(charter, withoutStrangers(own, lost)));
         Set<ByteString> lostKeys = keysOf(lost.members());
-        members.replaceAll(member ->
-                lostKeys.contains(member.getKeyDigest()) && wasLeft(member, lost) ? Bars.released(member) : member);
+        for (int number = 0; number < Math.min(members.size(), lost.members().size()); number++) {
+            members.set(number, aged(members.get(number), lost.members().get(number)));
+        }
         Set<ByteString> keys = keysOf(members);
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         members.stream().filter(Restoration::hasKey).map(Member::getName).forEach(names::add);
@@ -79,13 +80,16 @@ final class Restoration {
                 .toList();
     }
 
-    /** As by a host that has moved to another rack. */
-    private static boolean wasLeft(Member entry, Roster lost) {
-        if (entry.getNumber() >= lost.members().size()) {
-            return false;
+    /** The entry loses a key that it had lost in the copy, as by a reinstallation or a move to another rack. */
+    private static Member aged(Member entry, Member copy) {
+        if (copy.getGeneration() <= entry.getGeneration()) {
+            return entry;
         }
-        Member later = lost.members().get(entry.getNumber());
-        return later.getName().equals(entry.getName()) && !hasKey(later);
+        Member aged = entry.toBuilder().setGeneration(copy.getGeneration()).build();
+        return copy.getName().equalsIgnoreCase(entry.getName())
+                        && !copy.getKeyDigest().equals(entry.getKeyDigest())
+                ? Bars.released(aged)
+                : aged;
     }
 
     private static void append(List<Member> members, Member member) {

@@ -187,12 +187,23 @@ record RosterRules(Roster roster, Instant now) {
                 .filter(member -> member.getNumber() >= roster.members().size()
                         || !member.equals(roster.members().get(member.getNumber())))
                 .sorted(Comparator.comparing(Member::getNumber))
-                .forEach(member -> change.addMembers(dated(member).setVersion(version)));
+                .forEach(member ->
+                        change.addMembers(dated(member).setVersion(version).setGeneration(generationOf(member))));
         if (!charter.equals(roster.charter())) {
             change.setCharter(charter.toBuilder().setVersion(version));
         }
         return change.setVersion(change.hasCharter() || change.getMembersCount() > 0 ? version : roster.version())
                 .build();
+    }
+
+    private long generationOf(Member next) {
+        if (next.getNumber() >= roster.members().size()) {
+            return next.getGeneration();
+        }
+        Member last = roster.members().get(next.getNumber());
+        return Math.max(
+                next.getGeneration(),
+                last.getGeneration() + (last.getKeyDigest().equals(next.getKeyDigest()) ? 0 : 1));
     }
 
     /** An entry that comes back from a lost roster may bring its date, so that its number is free as soon as it would have been. */

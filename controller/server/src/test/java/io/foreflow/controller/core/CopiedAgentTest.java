@@ -93,7 +93,7 @@ class CopiedAgentTest {
 
     @Test
     void aProcessThatSaidItWasEndingKeepsItsPlaceOnlyForARestartUnderALaterLeaderToo() {
-        original.receiver.leave(rig.nowNanos);
+        original.receiver.leave(false, rig.nowNanos);
         rig.pass(500);
         rig.controller.stopLeading();
         rig.controller.startLeading(2);
@@ -103,6 +103,22 @@ class CopiedAgentTest {
         assertThat(ledger.size()).isEqualTo(3);
         rig.pass(5000);
         assertThat(moved.isPlacing()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aMachineThatRanBesideTheHolderFollowsItSoonOnlyIfThatWasRenamed(boolean isRenamed, boolean failsOver) {
+        Rig.Agent rival = start("192.0.2.2", 2);
+        rig.pass(3000);
+        original.receiver.leave(isRenamed, rig.nowNanos);
+        rig.pass(500);
+        if (failsOver) {
+            rig.controller.stopLeading();
+            rig.controller.startLeading(2);
+        }
+        rig.pass(isRenamed ? 9000 : 100_000);
+
+        assertThat(rival.isPlacing()).isEqualTo(isRenamed);
     }
 
     /** The holder has the cards a, b and c, and the last is a bridge that every copy has. It was killed. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,7 +112,10 @@ class FaultyHostTest {
     void aRenamedMachineRestartsOnlyIfItHasMovedAndCouldJoinAgain() throws Exception {
         Host unmoved = cluster.join("unmoved");
         cluster.join("tokenless").vanish();
-        Host tokenless = cluster.join("tokenless", "token: removed.pem, name: tokenless");
+        Files.move(cluster.root.resolve("token.pem"), cluster.root.resolve("void.pem"));
+        cluster.order(Order.newBuilder().setVoidTokens(true));
+        cluster.newToken("token.pem", Duration.ZERO);
+        Host tokenless = cluster.join("tokenless", "token: void.pem, name: tokenless");
         Host original = cluster.join("a");
         original.vanish();
         cluster.copy(original, "copy");
@@ -122,7 +126,7 @@ class FaultyHostTest {
         patiently().until(() -> copy.restarts.get() > 0);
         cluster.join("later");
         for (Host each : List.of(unmoved, tokenless)) {
-            patiently().until(() -> each.topology.hosts().size() == 4);
+            patiently().until(() -> each.topology.hosts().size() == 5);
             assertThat(each.restarts).hasValue(0);
         }
     }

@@ -52,7 +52,7 @@ class RandomRosterTest implements RosterLog {
         final String name;
         final NodeKey key;
         String address = newAddress();
-        final String rack = "/r" + random.nextInt(3);
+        String rack = "/r" + random.nextInt(3);
         Optional<X509Certificate> certificate = Optional.empty();
         Roster copy = Roster.EMPTY;
         ByteString seal = ByteString.EMPTY;
@@ -87,6 +87,9 @@ class RandomRosterTest implements RosterLog {
                         Optional.of(Certificates.parse(answer.getCertificate()).get(0));
             }
             copy = answer.hasChange() ? roster() : copy;
+            assertThat(roster().isShortOf(copy.extent()))
+                    .as("it would be asked for its copy again")
+                    .isFalse();
             seal = answer.hasChange() ? answer.getSeal() : seal;
             return answer.hasChange();
         }
@@ -154,6 +157,24 @@ class RandomRosterTest implements RosterLog {
             desk.keepUp();
         }
         assertThat(roster().members()).map(Member::getState).containsExactly(Member.State.RETIRED);
+    }
+
+    @Test
+    void aReinstalledHostKeepsItsNameThoughTheLogGoesBackToItsEarlierKey(@TempDir Path site) throws IOException {
+        found(0, site);
+        Machine discarded = sound.get(0);
+        int backup = log.size();
+        order(Order.newBuilder().setRetire(discarded.name));
+        Machine reinstalled = new Machine(discarded.name, NodeKey.create());
+        reinstalled.rack = discarded.rack;
+        assertThat(reinstalled.isTaken()).isTrue();
+
+        log.subList(backup, log.size()).clear();
+        elect();
+
+        assertThat(reinstalled.isTaken()).isTrue();
+        assertServes(reinstalled);
+        assertThat(discarded.isTaken()).isFalse();
     }
 
     private void found(long seed, Path site) throws IOException {
