@@ -15,6 +15,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Tells systemd from the event loop that the agent is alive, so that a unit with {@code WatchdogSec} replaces one that hangs. */
 public final class Watchdog {
@@ -23,22 +26,36 @@ public final class Watchdog {
     /** A start that waits for no longer is spared the thread. */
     private static final long USUAL_WAIT_MILLIS = 2000;
 
+    /** Longer than a try to join takes if the rack's script and five controllers all time out. */
+    private static final long TRY_MAX_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     private Watchdog() {}
 
-    /** For a wait that is no hang, such as a first start's for a leader. systemd counts from the start. */
-    public static void feedUntil(CompletableFuture<?> over, Map<String, String> environment) {
+    /**
+     * For a wait that is no hang, such as a first start's for a leader. systemd counts from the start.
+     *
+     * @return what to call after each try. If the calls stop, the feeding does
+     */
+    public static Runnable feedUntil(
+            CompletableFuture<?> over, LongSupplier clockNanos, Map<String, String> environment) {
+        AtomicLong triedNanos = new AtomicLong(clockNanos.getAsLong());
         CompletableFuture.delayedExecutor(USUAL_WAIT_MILLIS, TimeUnit.MILLISECONDS)
                 .execute(() -> {
                     if (!over.isDone()) {
                         EventLoop loop = Network.nativeLoop("watchdog");
-                        feed(loop, environment);
+                        feedWhile(() -> clockNanos.getAsLong() - triedNanos.get() < TRY_MAX_NANOS, loop, environment);
                         var unused = over.thenRunAsync(() -> Network.stop(loop));
                     }
                 });
+        return () -> triedNanos.set(clockNanos.getAsLong());
     }
 
     /** It does nothing unless the environment names a watchdog, as {@code sd_watchdog_enabled(3)} describes. */
     public static void feed(EventLoop loop, Map<String, String> environment) {
+        feedWhile(() -> true, loop, environment);
+    }
+
+    private static void feedWhile(BooleanSupplier isAlive, EventLoop loop, Map<String, String> environment) {
         String socket = environment.get("NOTIFY_SOCKET");
         String limitMicros = environment.get("WATCHDOG_USEC");
         if (socket == null || limitMicros == null) {
@@ -53,8 +70,12 @@ public final class Watchdog {
                 .syncUninterruptibly()
                 .channel();
         loop.scheduleWithFixedDelay(
-                () -> channel.writeAndFlush(
-                        new DomainDatagramPacket(Unpooled.copiedBuffer("WATCHDOG=1", US_ASCII), systemd)),
+                () -> {
+                    if (isAlive.getAsBoolean()) {
+                        channel.writeAndFlush(
+                                new DomainDatagramPacket(Unpooled.copiedBuffer("WATCHDOG=1", US_ASCII), systemd));
+                    }
+                },
                 0,
                 Long.parseLong(limitMicros) / SIGNS_PER_LIMIT,
                 TimeUnit.MICROSECONDS);

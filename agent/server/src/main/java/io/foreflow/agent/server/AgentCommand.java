@@ -68,8 +68,7 @@ public final class AgentCommand implements Callable<Integer> {
         AgentConfig config =
                 SettingsFile.read(file.toAbsolutePath(), AgentConfig.class).value();
         CompletableFuture<Void> joined = new CompletableFuture<>();
-        Watchdog.feedUntil(joined, System.getenv());
-        Cluster cluster = Cluster.enter(config);
+        Cluster cluster = Cluster.enter(config, Watchdog.feedUntil(joined, System::nanoTime, System.getenv()));
         joined.complete(null);
         Agent agent = new Agent(cluster);
         HostClaim.take(cluster.config());

@@ -17,8 +17,8 @@ import java.util.function.IntSupplier;
 
 /** Where an agent learns its number and the other hosts: from a topology file, or by joining. */
 record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment) {
-    /** A host that has never joined waits here until it has. */
-    static Cluster enter(AgentConfig config) throws InterruptedException {
+    /** A host that has never joined waits here until it has, and calls {@code tried} after each try. */
+    static Cluster enter(AgentConfig config, Runnable tried) throws InterruptedException {
         if (config.join().isEmpty()) {
             return new Cluster(
                     config,
@@ -30,7 +30,11 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
         }
         Enrolment enrolment = new Enrolment(
                 config.join().get(),
-                config.state().orElseThrow(),
+                () -> {
+                    // Each try ends by asking for these.
+                    tried.run();
+                    return config.joinedFiles().orElseThrow();
+                },
                 config.controllers(),
                 (name, address) ->
                         config.readFrameworkConf().flatMap(conf -> HadoopRacks.find(conf::hadoop, name, address)));

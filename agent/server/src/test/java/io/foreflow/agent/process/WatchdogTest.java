@@ -17,7 +17,9 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,7 +50,23 @@ class WatchdogTest {
 
             Map<String, String> environment = Map.of("NOTIFY_SOCKET", name, "WATCHDOG_USEC", "40000");
             if (waitsToJoin) {
-                Watchdog.feedUntil(joined, environment);
+                AtomicLong nowNanos = new AtomicLong();
+                Semaphore looks = new Semaphore(0);
+                Runnable tried = Watchdog.feedUntil(
+                        joined,
+                        () -> {
+                            looks.release();
+                            return nowNanos.get();
+                        },
+                        environment);
+                nowNanos.set(TimeUnit.MINUTES.toNanos(6));
+                looks.drainPermits();
+                assertThat(looks.tryAcquire(5, 1, TimeUnit.MINUTES)).isTrue();
+                heard.clear();
+                assertThat(heard.poll(200, TimeUnit.MILLISECONDS))
+                        .as("while a try hangs")
+                        .isNull();
+                tried.run();
             } else {
                 Watchdog.feed(loop, environment);
             }
