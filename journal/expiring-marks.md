@@ -46,5 +46,5 @@ Four slow readers fetched from Spark's service over a link between two namespace
 
 ## Cost
 
-An active agent wakes 25 more times a second, and sends two datagrams every 25 ms for each marked connection. Every packet that the host sends passes three rules. None of this was timed.
+An active agent wakes 25 more times a second, and sends a datagram for each marked connection whenever its lease is renewed. Every packet that the host sends passes three rules. None of this was timed.
 If the rules are flushed while a server is paused, its marks stay until it wakes. The unit's line was not run under a real systemd.

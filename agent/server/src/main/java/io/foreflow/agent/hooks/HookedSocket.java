@@ -16,6 +16,9 @@ final class HookedSocket implements SocketMarks.Socket {
     /** A mark that the hook has not confirmed by then counts as taken off. */
     static final long CONFIRMATION_NANOS = 100_000_000;
 
+    /** Most reviews find the lease's end where it was, but for rounding, and need tell the kernel nothing. */
+    private static final long SAME_END_NANOS = 2_000_000;
+
     final int clientHost;
 
     private final Paths paths;
@@ -29,6 +32,8 @@ final class HookedSocket implements SocketMarks.Socket {
     private long orderedNanos;
     private long expiresNanos;
     private int confirmed;
+    /** The mark that the kernel allows until {@link #expiresNanos}. */
+    private int renewed;
     /** A paused server still has its old mark, which a new leader's lease must not bring back. */
     private boolean awaitsUnmarking;
 
@@ -66,6 +71,7 @@ final class HookedSocket implements SocketMarks.Socket {
         orderedNanos = clockNanos.getAsLong();
         awaitsUnmarking = dscp == 0 && confirmed > 0;
         if (dscp == 0) {
+            renewed = 0;
             paths.endMark(server, client);
         }
         order.accept(dscp);
@@ -75,8 +81,12 @@ final class HookedSocket implements SocketMarks.Socket {
     public boolean renewMark(int dscp) {
         long nowNanos = clockNanos.getAsLong();
         int millis = paths.marksMillis(nowNanos);
-        expiresNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
-        return !awaitsUnmarking && paths.renewMark(server, client, millis, dscp);
+        long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+        if (dscp != renewed || Math.abs(endNanos - expiresNanos) > SAME_END_NANOS) {
+            expiresNanos = endNanos;
+            renewed = !awaitsUnmarking && paths.renewMark(server, client, millis, dscp) ? dscp : 0;
+        }
+        return renewed != 0;
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class MarkExpiry {
     private static final int MILLIS_MAX = 160;
 
     private static final long RETRY_SECONDS = 5;
+    private static final long PROBE_NANOS = SocketMarks.REVIEW_NANOS;
 
     private static final InetSocketAddress RULES = new InetSocketAddress("127.70.70.70", 9);
 
@@ -46,6 +47,8 @@ public final class MarkExpiry {
     private final ScheduledExecutorService loader = Chores.thread("mark-rules");
     private final Runnable load = Chores.guarded("Loading the rules that end marks", MarkExpiry::load);
     private final AtomicBoolean triedLately = new AtomicBoolean();
+    private boolean wasOpen;
+    private long probedNanos;
 
     /** Lets a connection's packets keep their mark for so long, or up to 10 ms more. If it fails, nothing would end that mark. */
     public boolean renew(InetSocketAddress server, InetSocketAddress client, int millis, int dscp) {
@@ -77,7 +80,16 @@ public final class MarkExpiry {
     }
 
     private boolean isTaken(MarkRenewal renewal) {
-        return IS_WAIVED || (datagrams.isDropped(renewal.bytes(), RULES) && !datagrams.isDropped(NO_RENEWAL, RULES));
+        return IS_WAIVED || (datagrams.isDropped(renewal.bytes(), RULES) && isFirewallOpen(renewal.sentNanos()));
+    }
+
+    /** A datagram that is delivered costs several that are dropped, so one answer serves many renewals. */
+    private boolean isFirewallOpen(long nowNanos) {
+        if (!wasOpen || nowNanos - probedNanos > PROBE_NANOS) {
+            wasOpen = !datagrams.isDropped(NO_RENEWAL, RULES);
+            probedNanos = nowNanos;
+        }
+        return wasOpen;
     }
 
     /** An agent that has the right loads the rules itself. Any other logs what to do. */
