@@ -3,7 +3,6 @@ package io.foreflow.common.status;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The times during which something went on, in milliseconds. One thread at a time may use it. */
 public final class Spells {
@@ -15,9 +14,27 @@ public final class Spells {
     /** Each spell's start and end, ascending. */
     private final LongArrayList bounds = new LongArrayList(0);
 
+    private final boolean keepsSum;
+    private boolean hasMoved;
+    private long firstToldMillis = Long.MAX_VALUE;
+
     /** Beyond so many spells, the shortest pause between two is forgotten. */
     public Spells(int countMax) {
+        this(countMax, false);
+    }
+
+    private Spells(int countMax, boolean keepsSum) {
         this.countMax = countMax;
+        this.keepsSum = keepsSum;
+    }
+
+    /** Beyond so many spells, one of the older half is moved up to its neighbour. */
+    public static Spells keepingSum(int countMax) {
+        return new Spells(countMax, true);
+    }
+
+    public boolean hasMoved() {
+        return hasMoved;
     }
 
     /** It is quickest in the order of time. */
@@ -57,6 +74,10 @@ public final class Spells {
 
     /** An agent that tells of no pauses, as those of 0.3.0 and their saved accounts do, is taken to have had none. */
     public void addFetches(ShuffleReport report, long nowMillis) {
+        firstToldMillis = Math.min(firstToldMillis, nowMillis);
+        addAll(report.getMovedFetchingAgeMillisList().stream()
+                .map(age -> Math.min(firstToldMillis, nowMillis - age))
+                .toList());
         if (report.getFetchingAgeMillisCount() > 0) {
             addAges(report.getFetchingAgeMillisList(), nowMillis);
         } else if (report.hasFirstFetchAgeMillis()) {
@@ -71,14 +92,8 @@ public final class Spells {
 
     /** How long ago each spell began and ended. */
     public List<Long> ages(long nowMillis) {
-        return agesSince(Long.MIN_VALUE, nowMillis);
-    }
-
-    /** The same, less all that was before a moment. */
-    public List<Long> agesSince(long sinceMillis, long nowMillis) {
-        return IntStream.range(0, bounds.size())
-                .filter(at -> bounds.getLong(at | 1) >= sinceMillis)
-                .mapToObj(at -> Math.max(0, nowMillis - Math.max(sinceMillis, bounds.getLong(at))))
+        return bounds.longStream()
+                .mapToObj(millis -> Math.max(0, nowMillis - millis))
                 .toList();
     }
 
@@ -97,10 +112,14 @@ public final class Spells {
 
     private void forgetShortestPause() {
         int shortest = 1;
-        for (int at = 3; at + 1 < bounds.size(); at += 2) {
+        for (int at = 3; at + 1 < (keepsSum ? bounds.size() / 2 : bounds.size()); at += 2) {
             if (pauseMillis(at) < pauseMillis(shortest)) {
                 shortest = at;
             }
+        }
+        if (keepsSum) {
+            bounds.set(shortest + 2, bounds.getLong(shortest + 2) - pauseMillis(shortest));
+            hasMoved = true;
         }
         bounds.removeElements(shortest, shortest + 2);
     }

@@ -3,6 +3,7 @@ package io.foreflow.agent.measure;
 import io.foreflow.common.status.Spells;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** What this host has measured of one shuffle. */
@@ -31,7 +32,7 @@ final class ShuffleAccount {
     boolean unreported;
 
     private final Int2LongOpenHashMap waitNanosByDisk = new Int2LongOpenHashMap(2);
-    private final Spells fetching = new Spells(SPELLS_MAX);
+    private final Spells fetching = Spells.keepingSum(SPELLS_MAX);
     final long firstSeenNanos;
     private int reducersStarted;
     private long firstReducerNanos;
@@ -39,8 +40,10 @@ final class ShuffleAccount {
     private long firstFetchNanos;
     private long lastFetchNanos;
 
-    /** The leader has been told of the spells up to then. */
-    private long toldMillis = Long.MIN_VALUE;
+    /** Since the last report. */
+    private Spells untold = Spells.keepingSum(SPELLS_MAX);
+
+    private boolean tellsAll = true;
 
     ShuffleAccount(String name, int life, long nowNanos) {
         this.name = name;
@@ -64,32 +67,44 @@ final class ShuffleAccount {
             firstFetchNanos = nowNanos - nanos;
         }
         lastFetchNanos = nowNanos;
-        fetching.add(TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos), TimeUnit.NANOSECONDS.toMillis(nowNanos));
+        long fromMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos);
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+        fetching.add(fromMillis, nowMillis);
+        untold.add(fromMillis, nowMillis);
     }
 
     ShuffleReport takeNews(long nowNanos) {
-        ShuffleReport news = report(toldMillis, nowNanos);
+        ShuffleReport news = report(tellsAll, nowNanos);
         unreported = false;
-        toldMillis = fetched ? TimeUnit.NANOSECONDS.toMillis(lastFetchNanos) : Long.MIN_VALUE;
+        tellsAll = false;
+        untold = Spells.keepingSum(SPELLS_MAX);
+        if (fetched) {
+            // A report with no spell at all is taken to mean that there was no pause.
+            long lastMillis = TimeUnit.NANOSECONDS.toMillis(lastFetchNanos);
+            untold.add(lastMillis, lastMillis);
+        }
         return news;
     }
 
     void reportAllAgain() {
         unreported = true;
-        toldMillis = Long.MIN_VALUE;
+        tellsAll = true;
     }
 
     ShuffleReport report(long nowNanos) {
-        return report(Long.MIN_VALUE, nowNanos);
+        return report(true, nowNanos);
     }
 
-    private ShuffleReport report(long spellsSinceMillis, long nowNanos) {
+    private ShuffleReport report(boolean withAllSpells, long nowNanos) {
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
         ShuffleReport.Builder report = ShuffleReport.newBuilder()
                 .setName(name)
                 .setLife(life)
                 .setWrittenBytes(writtenBytes)
                 .setLoadedBytes(loadedBytes)
-                .addAllFetchingAgeMillis(fetching.agesSince(spellsSinceMillis, TimeUnit.NANOSECONDS.toMillis(nowNanos)))
+                .addAllFetchingAgeMillis((withAllSpells && !fetching.hasMoved() ? fetching : untold).ages(nowMillis))
+                .addAllMovedFetchingAgeMillis(
+                        withAllSpells && fetching.hasMoved() ? fetching.ages(nowMillis) : List.of())
                 .setOutputs(outputs)
                 .setReducersStarted(reducersStarted)
                 .setPassedThrough(passedThrough)

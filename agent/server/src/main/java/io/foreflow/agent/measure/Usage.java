@@ -68,6 +68,7 @@ final class Usage {
     private final Periods quiet = new Periods();
     private long fetchedBytes;
     private boolean untimed;
+    private boolean hasGap;
     private double inUseS;
     private double diskWaitS;
     private double networkWaitS;
@@ -76,6 +77,7 @@ final class Usage {
     /** The first fetch follows a gap of {@code sinceFetchS}. */
     Usage(double sinceFetchS) {
         this.sinceFetchS = sinceFetchS;
+        hasGap = sinceFetchS < IDLE_S;
     }
 
     void add(Period period, Fetches fetches) {
@@ -92,6 +94,13 @@ final class Usage {
             sinceFetchS += period.seconds;
             quiet.add(period.seconds, period.disks);
         }
+    }
+
+    /** What a job computes between two shuffles counts towards the second, and towards a first that follows none. */
+    Usage next() {
+        inUseS += hasGap ? 0 : sinceFetchS;
+        hasGap = true;
+        return new Usage(sinceFetchS);
     }
 
     double sinceFetchS() {

@@ -5,6 +5,7 @@ import io.foreflow.agent.measure.Observation.Waited;
 import io.foreflow.agent.measure.Usage.Fetches;
 import io.foreflow.agent.measure.Usage.Period;
 import io.foreflow.common.model.Shuffle;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ final class WaitingShuffles {
                                 < Observation.NOTABLE_SHARE * period.seconds());
         for (String name : notable.keySet()) {
             if (!inUse.containsKey(name)) {
-                inUse.put(name, new Usage(sinceFetchS(Shuffle.applicationOf(name))));
+                inUse.put(name, nextOf(Shuffle.applicationOf(name)));
             }
         }
         inUse.forEach((name, usage) -> usage.add(period, notable.getOrDefault(name, Fetches.NONE)));
@@ -39,13 +40,13 @@ final class WaitingShuffles {
         return withEnded(inUse.entrySet().stream());
     }
 
-    /** What a job computes between two shuffles counts towards the second. */
-    private double sinceFetchS(String application) {
+    private Usage nextOf(String application) {
         return inUse.entrySet().stream()
                 .filter(shuffle -> Shuffle.applicationOf(shuffle.getKey()).equals(application))
-                .mapToDouble(shuffle -> shuffle.getValue().sinceFetchS())
-                .min()
-                .orElse(Usage.IDLE_S);
+                .map(Map.Entry::getValue)
+                .min(Comparator.comparingDouble(Usage::sinceFetchS))
+                .map(Usage::next)
+                .orElseGet(() -> new Usage(Usage.IDLE_S));
     }
 
     private static boolean hasEnded(Usage usage) {

@@ -1,9 +1,11 @@
 package io.foreflow.agent.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.status.Spells;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.lab.fixtures.ListedOutput;
@@ -97,6 +99,23 @@ class FetchMeterTest {
         meter.reportAllAgain();
         assertThat(meter.takeUnreported(10, 42 * S).get(0).getFetchingAgeMillisList())
                 .containsExactly(42_000L, 41_000L, 1000L, 0L);
+    }
+
+    @Test
+    void manyShortSpellsKeepTheirSumForALeaderThatIsToldAgainAndForANewOne() {
+        Spells leader = Spells.keepingSum(256);
+        for (long second = 0; second < 1000; second++) {
+            connection.arrived(block(0), false, second * S).ended(100, false, second * S + S / 100);
+            leader.addFetches(meter.takeUnreported(1, (second + 1) * S).get(0), (second + 1) * 1000);
+        }
+        assertThat(leader.seconds()).isEqualTo(10);
+
+        meter.reportAllAgain();
+        ShuffleReport all = meter.takeUnreported(1, 1000 * S).get(0);
+        for (Spells told : List.of(leader, Spells.keepingSum(256))) {
+            told.addFetches(all, 1_000_000);
+            assertThat(told.seconds()).isCloseTo(10, withinPercentage(10));
+        }
     }
 
     @Test

@@ -209,7 +209,7 @@ class ObservationTest {
             pass(30, 0, 0);
         }
 
-        assertThat(waited().fetchedBytes()).as("only the first follows no gap").isEqualTo(20 * MB);
+        assertThat(observation.summary().waited()).isNull();
     }
 
     private Observation.Waited waited() {

@@ -67,7 +67,7 @@ final class ShuffleTally {
 
     private final IntFunction<String> hostNames;
     private final BitSet cutShortForGood = new BitSet();
-    private final Spells fetching = new Spells(SPELLS_MAX);
+    private final Spells fetching = Spells.keepingSum(SPELLS_MAX);
     private boolean passedThrough;
     private long firstSeenMillis = Long.MAX_VALUE;
     private long firstReducerMillis;

@@ -6,8 +6,10 @@ import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** For how long each job had a fetch open, by the reports that {@code explain} goes by too. Safe from any thread. */
@@ -20,6 +22,9 @@ final class FetchTimes {
     private static final double NOTABLE_SECONDS = 0.25;
 
     private final Object2ObjectLinkedOpenHashMap<String, Spells> byJob = new Object2ObjectLinkedOpenHashMap<>();
+
+    /** Those that it heard of before any figure was stored. */
+    private final Set<String> ownJobs = new HashSet<>();
 
     private final RunLog log;
     /** How far the time of day is ahead of the spells' clock. */
@@ -35,13 +40,17 @@ final class FetchTimes {
                         report.getInheritedList().stream(), report.getShufflesList().stream())
                 .toList()) {
             String job = Shuffle.listedId(Shuffle.applicationOf(shuffle.getName()));
-            Spells spells = Objects.requireNonNullElseGet(byJob.get(job), () -> new Spells(SPELLS_MAX));
+            Spells spells = Objects.requireNonNullElseGet(byJob.get(job), () -> Spells.keepingSum(SPELLS_MAX));
             // A service's log tells only when fetches have ended.
             if (shuffle.getWaits().getUntimedBytes() == 0) {
                 spells.addFetches(shuffle, steadyMillis);
             }
+            if (log.find(job).filter(JobRun::hasFetchingSeconds).isEmpty()) {
+                ownJobs.add(job);
+            }
             byJob.putAndMoveToLast(job, spells);
             if (byJob.size() > JOBS_MAX) {
+                ownJobs.remove(byJob.firstKey());
                 byJob.removeFirst();
             }
         }
@@ -51,6 +60,10 @@ final class FetchTimes {
     synchronized JobRun completed(JobRun run) {
         Spells spells = byJob.get(run.getId());
         if (spells == null || run.getEndMillis() == 0) {
+            return run;
+        }
+        if (run.hasFetchingSeconds() && !ownJobs.contains(run.getId())) {
+            // An earlier leader heard it in more detail.
             return run;
         }
         // A run's times are by another machine's clock, so they bound only what could be another run's.

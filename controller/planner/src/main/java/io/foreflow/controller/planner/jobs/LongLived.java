@@ -111,6 +111,7 @@ final class LongLived {
                 .toList();
         boolean isOneHang = longs.size() == 1
                 && longs.get(0).hasEnded
+                && longs.get(0).endMillis <= knownUntilMillis
                 && !shorts.isEmpty()
                 && ofJob.stream().allMatch(run -> areOnOneSchedule(run, ofJob.get(0)));
         return !longs.isEmpty()
