@@ -33,6 +33,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Where the night goes](where-the-night-goes.md) | Leave the disk's order as it is | Disks and cores each have about 100 s of work, and no variant gained beyond the noise |
 | [The last limit](last-limit.md) | End every hold at 100 s, though a disk may then collapse | Longer holds were faster, but broke a promise |
 | [Room for other reads](room-for-other-reads.md) | Pause after each second of runs, while others use the disk well | Real Spark read its cached partitions in 3.0 s, against 20 s. A night takes 145.6 s either way |
+| [Holds of a minute](holds-of-a-minute.md) | Audit holds with no excuses, on nights with faults too | About one night in 500 still fails |
 
 ## Order and paths
 
@@ -50,6 +51,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Delaying applications](delays-of-applications.md) | Do not make whole applications give way | 11% in the simulator was nothing, or a loss, at full size |
 | [Steering real TCP](steering-real-tcp.md) | Choose the spine with a DSCP mark | A real Spark stage over weak uplinks: from 48.5 s to 26.6 s in the prototype |
 | [Neutral marks](neutral-marks.md) | Use DSCP values that leave Linux's priority alone | No stall in 9 runs on a real kernel, against 4 of 7 for the old value with its priority set back |
+| [Levelling the links](levelling-the-links.md) | Choose the paths of a few large transfers | A storm's busiest link: from 1.03 times the least possible to 1.01 |
+| [Marks that end by themselves](expiring-marks.md) | Have Linux clear a mark that is not renewed | A paused or dead server's marks end within 200 ms |
 
 ## Seeing fetches coming
 
@@ -92,6 +95,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Short queries](tpch.md) | Rotate policies, and time fetch wait instead of queries | Found a failed fetch, and traced most of the loss to newly started agents |
 | [The hook touches no block](hook-touches-no-block.md) | Let the agent learn what is cached by reading | A hung disk no longer stops a DataNode |
 | [One answer at a time](one-answer-at-a-time.md) | Pace each connection by itself, and only if the server limits chunks | Released requests stay under that limit |
+| [Looking up on arrival](looking-up-on-arrival.md) | Look a held block up when Spark would have | An outage gives the errors that it gives without the hook |
+| [What the hook still waits for](what-the-hook-still-waits-for.md) | Take files, locks and long copies off the server's threads | A list of what is left |
 
 ## The controller
 
@@ -112,6 +117,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [A warm failover](warm-failover.md) | Inherit the last plan, and count the handover from the last confirmation | About 0.7 s, where it took 1.2 |
 | [Cheaper leases](cheaper-leases.md) | Send requests for leases beside TLS, and keep a relay that is not at fault | A failover takes 0.4 s at 2,400 hosts, but longer than before with 50 million transfers |
 | [A late planner](late-planner.md) | Shorten leases by its lateness | 200 ms at any size |
+| [A reboot or a copy](reboot-or-copy.md) | Tell them apart by a farewell and the network cards | A rebooted host has its lease within seconds |
+| [Giving back the roster](giving-back-the-roster.md) | Hosts return their signed copies after a lost log | They keep their numbers |
 
 ## Operating it
 
@@ -166,4 +173,6 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The closing check](closing-check.md) | Strike every kind of node under load, with a new judge | Found that a power cut could lose acknowledged transfers |
 | [Twins](twins.md) | Play the same faults on real servers with and without the hook | Found that a failed read-ahead slowed later reads |
 | [The scheduler's loosened tests](loosened-scheduler-tests.md) | Try their earlier limits again | One of five is restored |
-| [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | 48 finds, with the leads and what was not reached |
+| [The promises of fallback](promises-of-fallback.md) | Hold every packet to 200 ms and its epoch again | Restored, but for a clock that stops |
+| [Passing faults](passing-faults.md) | Give each kind of node each fault that passes | All 63 were over within a minute |
+| [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | The finds, the leads and what was not reached |

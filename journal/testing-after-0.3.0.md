@@ -84,9 +84,7 @@ None of these has been shown to be a bug, or ruled out.
 | While a KDC was paused for 40 s, a running job showed as failed, and no failing source was named | Seen |
 | Equal tenants got 800 MB against about 310, just after one's shuffle was deleted | Seen twice |
 | `ExplainIT` failed: agents counted 11.9 s of waits, and Spark 17.0 | 1 of 2 runs after the fixes. 0.3.0 passed its one run |
-| `ChurnTest` failed on a busy machine, with lapsed leases, second sessions or a handover | 4 of 4 runs after the fixes, and 2 of 2 of 0.3.0 |
 | Differing topologies keep the delay before a new connection at 400 to 800 ms | Read |
-| A feed's snapshot applies an old `gone` after a retry's news | Read |
 | A rack that rejoins may make the planner late | Read |
 | After a passing fault, a controller that was restarted again was not ready within 45 s | 5 of 21 times, four of them on an overloaded machine |
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
@@ -106,12 +104,7 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 | The operator's tools | The snapshots of 32c34be and 9b87c53a, mixed releases of reporters, `install` beside a real NodeManager, `doctor`'s fixes for marks, expiry and Hadoop's timeouts, `up` with Hadoop, and Kubernetes with jobs |
 | The fixes | No record of clients' requests has been checked since 6c90e239. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
-These earlier leads were not followed up:
+The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:
 
-| Part | Lead |
-|---|---|
-| Controllers | Leftover drafts count towards `quota`. `Applier.apply` counts a queued entry as applied. `LoggedReducers.SIZE_MAX` allows 1.6 GB. `Feed.append` prunes only on an append. `SnapshotFetch.accept` asks again for each repeated offer |
-| Joining | The chart's token lasts seven days with `existingSecret`. A controller may miss the first step of an authority's change |
-| The agent | 4,000 stopped connections cost a server 36% of a core. Beside a very wide shuffle, a fetch of 1 kB waited 19 s. Each was seen once |
-| Marks | A retired host's connections stayed marked, twice. `Mark.takeOff` writes 0, and not the socket's earlier value. Each of Hadoop's short connections may pay a timeout on a dead path |
-| Commands | `install` from an old folder moves the link back. `RunningJvm.load` reports success when the hook stands aside. A SWIM trace with quoted cells or exponents was refused. `LogFiles.at` skips a rolled directory in silence |
+- The chart's token lasts seven days with `existingSecret`. Its values now say so.
+- Beside a very wide shuffle, a fetch of 1 kB waited 19 s, once.

@@ -490,6 +490,11 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Slow readers stopped other jobs under a limit on chunks](slow-readers-throttle-all-under-chunk-limit.md)
 - [A nearly cached block was held for 25 s](table-read-held-again-and-again.md)
 - [A worker with no shuffle service counted as a hooked server](worker-without-service-counts-as-hooked.md)
+- [`hook --attach` reported success for a server that the hook left alone](attach-claims-unknown-server.md)
+- [A connection that broke during a hold blamed every map](broken-hold-blames-every-map.md)
+- [A held table read failed where a plain one did not](held-read-opens-block-late.md)
+- [A short table read took two operations](short-table-read-takes-two-operations.md)
+- [Stopped clients cost the server processor time](stopped-clients-cost-server-time.md)
 
 ### The disk scheduler
 
@@ -505,6 +510,11 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A push-based shuffle was read twice](pushed-shuffle-read-twice.md)
 - [Slow readers kept fast ones from an idle disk](slow-readers-idle-a-learnt-gate.md)
 - [Wide shuffles filled the agent's heap](wide-shuffles-fill-agents-heap.md)
+- [Fetches that are never held shut out those that are](async-tez-starves-held-jobs.md)
+- [Keeping a new output cached read it back, and held other jobs' fetches](kept-head-holds-cached-fetches.md)
+- [Fetches waited at idle disks while the agent read what was cached](many-applications-wait-at-idle-disks.md)
+- [Fetches were held for over a minute at disks with little work](stopped-readers-held-past-the-minute.md)
+- [On Btrfs and ZFS, reading ahead starved other readers](uncounted-disks-starve-other-readers.md)
 
 ### Finding and following fetches
 
@@ -524,6 +534,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Fetches stayed unmanaged while all reports were clean](unmanaged-fetches-go-unreported.md)
 - [Unmanaged fetches waited for the agent's search](unmanaged-fetches-wait-for-search.md)
 - [One client's unused streams stopped another application's help](unused-streams-stop-others-help.md)
+- [A deleted pod's address stayed for ten minutes](deleted-pod-keeps-its-address.md)
 
 ### Steering
 
@@ -533,6 +544,15 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A path's mark starved fetches, or everything else on the host](path-mark-fails-fetches.md)
 - [Placement in a storm is hardly better than hashing](storm-placement-like-hashing.md)
 - [The new marks missed their spines under the old rules](upgrade-halves-the-spines.md)
+- [`doctor` passed a host that could not steer](doctor-passes-unsteered-host.md)
+- [The rules that end marks erased a site's own DSCP](expiry-rules-erase-sites-dscp.md)
+- [A renewal that was read late lengthened a hook's lease](late-reading-lengthens-lease.md)
+- [A planner's long round ended no lease](long-round-keeps-leases.md)
+- [Marks came and went under a lease that held](marks-flap-under-a-held-lease.md)
+- [Renewing 2,000 connections' marks swamped the agent](renewing-marks-swamps-agent.md)
+- [A retired host's connections stayed marked](retired-host-stays-marked.md)
+- [Each short connection found a dead path for itself](short-connections-retry-dead-path.md)
+- [Taking a mark off lost the site's own DSCP](unmarking-loses-sites-dscp.md)
 
 ### Controllers and relays
 
@@ -549,6 +569,16 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A follower's answers hide a silent relay](silent-relay-left-late.md)
 - [Slow disks send office round the replicas](slow-disks-pass-office-round.md)
 - [A woken leader calls its ledger complete](woken-leader-says-complete.md)
+- [`ChurnTest` failed when others wrote to its disk](churn-test-shares-a-disk.md)
+- [An unfinished snapshot kept a replica over its quota](drafts-fill-the-quota.md)
+- [The feed gave old news, and news out of order](feed-replays-old-news.md)
+- [A late mount damaged a replica's log](late-mount-damages-replica-log.md)
+- [A late planner caused a second election](late-planner-causes-election.md)
+- [Logged reducers were bounded by count](lone-reducers-fill-the-heap.md)
+- [An agent lost its lease as it moved to a relay](move-to-relay-ends-lease.md)
+- [Overload of over 2 s fed itself](overload-feeds-itself.md)
+- [Pieces of a snapshot were sent more than once](snapshot-pieces-sent-twice.md)
+- [Leaders passed office to and fro during an upgrade](upgrade-passes-office-round.md)
 
 ### Joining and access
 
@@ -575,6 +605,16 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [The host beside a trial's one controller joined as 127.0.1.1](trial-host-joins-as-loopback.md)
 - [A second upgrade undoes a let-in](upgrade-undoes-let-in.md)
 - [A voided token still admitted a host](voided-token-still-joins.md)
+- [A refused copy took the place of an original that was restarting](clone-ousts-restarting-original.md)
+- [A forgotten host was renumbered, and dropped its transfers](forgotten-host-is-renumbered.md)
+- [A hung disk under the leader's settings stopped all joining](hung-settings-disk-stops-roster.md)
+- [A state disk that was mounted late locked its host out](late-state-disk-locks-host-out.md)
+- [A leader that missed a step of the authority's change had every host locked out](leader-misses-authority-change.md)
+- [A renamed host with a void token stopped for good](renamed-host-quits-for-good.md)
+- [A restarted controller refused joined agents until it had read its log](restarted-controller-refuses-joined-agents.md)
+- [A restore locked out a reinstalled host](restore-locks-out-reinstalled-host.md)
+- [A stranger who joined just after the log was lost stayed](stranger-stays-after-lost-log.md)
+- [An agent that hung while joining was never replaced](watchdog-fed-in-hung-join.md)
 
 ### Forecasts and reports
 
@@ -605,6 +645,22 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A step's number before a month's name was taken for a day](step-before-month-never-learnt.md)
 - [A shuffle's story named every host but the slow one](story-leaves-out-slow-receiver.md)
 - [A trickle of fetches reverses the verdict](verdict-diluted-by-a-trickle.md)
+- [Setting the leader's clock doubled a job's fetching](clock-step-doubles-fetching.md)
+- [A disk's outage added its outputs to a shuffle again](disk-outage-doubles-written-bytes.md)
+- [`estimate` warned of tasks from other nights](estimate-counts-strays-outside-window.md)
+- [`estimate` advised a trial for a cached shuffle](estimate-takes-cold-jvms-for-seeks.md)
+- [`explain` left out a retired host in silence](explain-forgets-retired-host.md)
+- [`explain` left out in silence what an agent had forgotten](explain-hides-forgotten-part.md)
+- [A job's first shuffle could turn the verdict](first-shuffle-decides-verdict.md)
+- [`--forget` refused the last of a job's numbered steps](last-step-cannot-be-forgotten.md)
+- [`night` left out a job's last seconds of fetching](night-misses-last-fetching.md)
+- [A job that hung on one of its first two nights was left out of forecasts](one-hang-hides-a-new-job.md)
+- [A replica that led again gave part of a shuffle as the whole](reelected-leader-hides-gap.md)
+- [Many short fetches counted as far more time, and more again after a restart](restart-inflates-stored-fetching.md)
+- [A rolled log with no piece was skipped in silence](rolled-log-without-pieces.md)
+- [A lab run with a starved server passed as valid](starved-server-passes-as-valid.md)
+- [`import` refused a SWIM trace that a spreadsheet had saved](swim-quotes-and-exponents.md)
+- [A stream that had been tried the day before counted as a batch job](tried-stream-joins-the-batch.md)
 
 ### Installing and operating
 
@@ -632,3 +688,20 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [An SNMP 3 passphrase with an umlaut was refused](snmp3-passphrase-not-ascii.md)
 - [`status --all` passed a cluster whose agents were all dead](status-passes-dead-cluster.md)
 - [systemd's watchdog would kill an agent that waited to join](watchdog-kills-waiting-agent.md)
+- [On a busy machine, `doctor` said "cannot listen" beside a sound agent](cold-status-taken-for-stranger.md)
+- [Commands failed on a field that a newer node had added](commands-refuse-newer-answers.md)
+- [An upgrade step changed the agent's user](copied-units-lose-user.md)
+- [`doctor` went on warning after the agent had been let in](doctor-ignores-units-rights.md)
+- [Following `doctor`'s advice on logs ended all scheduling on YARN](doctors-fix-turns-yarn-agent-off.md)
+- [`install` failed on a healthy host after a trial](install-after-trial-fails.md)
+- [`install`'s own line hid a wrong shuffle port from `doctor`](install-blinds-doctors-port-check.md)
+- [A second `install` dropped an added `ReadWritePaths=`](install-drops-added-paths.md)
+- [`install` left out the authority of a host that joins with no token](install-drops-agents-authority.md)
+- [`install` passed a directory for hooks that the agent could not make](install-makes-no-hook-directory.md)
+- [`install controller` changed a machine that is not among the peers](install-on-a-stranger.md)
+- [Hosts that share Spark's directory shared one draft of `spark-env.sh`](installs-share-a-draft.md)
+- [A killed agent kept its status port](killed-agent-keeps-status-port.md)
+- [`install` from an old folder undid an upgrade](old-install-undoes-upgrade.md)
+- [A passing fault of the state disk undid an operator's mode](saved-mode-lost-to-passing-fault.md)
+- [`status` printed a foreign server's reply as hexadecimal](status-dumps-foreign-answer.md)
+- [A trial's mode lasted into the next cluster](trial-mode-outlives-its-cluster.md)
