@@ -4,7 +4,7 @@
 A hold moved the look-up, so an outage turned a retried error into a final one. Guessing from the refusal's words and time bred three more bugs.
 
 **Decision.** The hook replaces each stream's iterator of blocks with one that runs Spark's own ahead, as far as requests are held. Spark then answers each released request with what it would have found at once.
-One thread does the look-ups, and ends when idle. If it was kept waiting for 200 ms by a slow or hung disk, a failed look-up closes the connection, unless the file's directory proves a deletion.
+One thread does the look-ups, and ends when idle. If it was kept waiting for 200 ms by a slow or hung disk, a failed look-up [is tried again](bugs/failed-disk-fails-healthy-fetches.md), unless the file's directory proves a deletion.
 
 | What it costs | |
 |---|---|

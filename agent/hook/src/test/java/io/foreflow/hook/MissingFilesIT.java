@@ -24,10 +24,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that goes while its request waits. Spark's client tries again after an {@code IOException}, and after nothing else. */
 class MissingFilesIT extends OnHost {
@@ -170,11 +170,13 @@ class MissingFilesIT extends OnHost {
     }
 
     /** Opening a pipe that nobody writes waits as a hung disk does. */
-    @Test
-    void anIndexOnAHungDiskDelaysNoOtherFetchAndCostsNoneItsRetry() throws Exception {
-        Shuffle hung = host.start(Line.SPARK_4).shuffle(0, 1, 1, 1000);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLookUpThatWasLateAndFailedIsTriedAgainAndClosesNoConnection(boolean diskReturns) throws Exception {
+        Shuffle hung = host.start(Line.SPARK_4, Map.of("spark.shuffle.io.retryWait", diskReturns ? "20s" : "1s"))
+                .shuffle(0, 1, 1, 1000);
         Shuffle healthy = host.shuffle(1, 3, 1, 1000);
-        Shuffle later = host.shuffle(2, 1, 1, 1000);
+        Shuffle later = host.shuffle(2, 3, 1, 1000);
         Files.delete(hung.file(0, "index"));
         Libc.mkfifo(hung.file(0, "index").toString(), 0600);
         MockAgent agent = host.agent();
@@ -185,7 +187,18 @@ class MissingFilesIT extends OnHost {
         agent.orders().release(agent.awaitHeard("asked", 4).get(3).number(0), Orders.ALL);
 
         fetch.awaitEveryByte();
-        assertSurvivesAnOutage(held(agent, () -> later.fetch(reducer, 0)), agent);
+        Fetch late = held(agent, () -> later.fetchToDisk(reducer, 0));
+        Path directory = later.file(0, "data").getParent();
+        Path away = Files.move(directory, home.resolve("away"));
+        releaseLatest(agent);
+        if (diskReturns) {
+            Thread.sleep(500);
+            Files.move(away, directory);
+            late.awaitEveryByte();
+        } else {
+            assertThatThrownBy(late::awaitEveryByte).hasMessageContaining("Failed to open file");
+        }
+        assertThat(agent.heard("disconnected")).isEmpty();
     }
 
     @ParameterizedTest
@@ -253,10 +266,14 @@ class MissingFilesIT extends OnHost {
         agent.heard("asked").forEach(asked -> agent.orders().release(asked.number(0), Orders.ALL));
     }
 
-    private void assertSurvivesAnOutage(Fetch latest, MockAgent agent) throws Exception {
-        Path away = unmount(latest.shuffle());
+    private static void releaseLatest(MockAgent agent) {
         List<Event> asked = agent.heard("asked");
         agent.orders().release(asked.get(asked.size() - 1).number(0), Orders.ALL);
+    }
+
+    private void assertSurvivesAnOutage(Fetch latest, MockAgent agent) throws Exception {
+        Path away = unmount(latest.shuffle());
+        releaseLatest(agent);
 
         assertThatThrownBy(latest::awaitEveryByte).hasCauseInstanceOf(IOException.class);
         Files.delete(latest.shuffle().executor());

@@ -59,7 +59,7 @@ final class Answers {
             reply.written.addListener(unused -> book.refund(HEAP_BYTES));
             outlet.add(reply);
             sparks.trySuccess();
-        } else if (isScheduled || !outlet.isEmpty()) {
+        } else if (isScheduled || !outlet.isEmpty() || isUnfound(message)) {
             outlet.add(new Reply(context, message, sparks, line, answer));
         } else {
             writeAsItIs(context, message, sparks, answer);
@@ -81,6 +81,11 @@ final class Answers {
         Progress.tellOfEnd(promise, answer, bytesOf(message));
     }
 
+    private static boolean isUnfound(Object message) {
+        return message instanceof AbstractResponseMessage
+                && ((AbstractResponseMessage) message).body() instanceof UnfoundBlock;
+    }
+
     private static long bytesOf(Object message) {
         return message instanceof AbstractResponseMessage
                 ? ((AbstractResponseMessage) message).body().size()
@@ -93,9 +98,9 @@ final class Answers {
         final Object line;
 
         private final ChannelHandlerContext context;
-        private final Object message;
         private final ChannelPromise sparks;
         private final Gate.@Nullable Answer answer;
+        private Object message;
         private @Nullable Long putOffNanos;
 
         private Reply(
@@ -116,6 +121,9 @@ final class Answers {
 
         /** Returns false if it is to be tried again later. */
         boolean tryWrite() {
+            if (isUnfound(message) && !tryFind((AbstractResponseMessage) message)) {
+                return false;
+            }
             Gate.Answer known = answer;
             long bytes = bytesOf(message);
             if (known == null || bytes <= 0 || !context.channel().isOpen()) {
@@ -147,12 +155,31 @@ final class Answers {
             }
         }
 
+        private boolean mayWait() {
+            return putOffNanos == null || System.nanoTime() - putOffNanos < retriesNanos;
+        }
+
+        /** Its disk may have failed before its request came, and closing for that would use up the other fetches' retries. */
+        private boolean tryFind(AbstractResponseMessage unfound) {
+            try {
+                message = context.channel().isOpen()
+                        ? Opening.withBody(unfound, ((UnfoundBlock) unfound.body()).lookUp.get())
+                        : unfound.createFailureResponse("the connection has closed");
+            } catch (RuntimeException e) {
+                if (mayWait()) {
+                    return false;
+                }
+                message = unfound.createFailureResponse(e.toString());
+            }
+            return true;
+        }
+
         private boolean tryFail(AbstractResponseMessage success, @Nullable File file, Gate.Answer known) {
             if (file != null) {
                 boolean isDeleted = MissingFiles.isDeleted(file.toPath());
                 if (isDeleted || MissingFiles.hasLostItsDirectory(file.toPath(), known.askedNanos())) {
                     // No path tells a deleted directory from one that was moved, and will be back.
-                    if (!isDeleted && (putOffNanos == null || System.nanoTime() - putOffNanos < retriesNanos)) {
+                    if (!isDeleted && mayWait()) {
                         return false;
                     }
                     writeAsItIs(

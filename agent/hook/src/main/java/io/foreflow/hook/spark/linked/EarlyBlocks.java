@@ -56,6 +56,11 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
     /** A client gives up the rest of a stream with the first block that is refused. */
     private volatile boolean hasFailed;
 
+    /** Whether this block and all after it are left until their answers' turn. */
+    private volatile boolean isUnfound;
+
+    private volatile @Nullable ManagedBuffer unreadable;
+
     EarlyBlocks(
             Iterator<ManagedBuffer> sparks,
             int chunks,
@@ -89,6 +94,9 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
 
     @Override
     public @Nullable ManagedBuffer next() {
+        if (skipsLook()) {
+            return new UnfoundBlock(this::lookAgain);
+        }
         Found found = takeOrBeginLook();
         if (found == null) {
             try {
@@ -98,7 +106,8 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
             }
         }
         if (found.deservesRetry) {
-            channel.close();
+            isUnfound = true;
+            return new UnfoundBlock(this::lookAgain);
         }
         if (found.failure != null) {
             throw found.failure;
@@ -124,17 +133,35 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
         notifyAll();
     }
 
+    private synchronized boolean skipsLook() {
+        if (isUnfound) {
+            countTaken();
+        }
+        return isUnfound;
+    }
+
+    /** Spark's iterators stay at a block whose look-up has thrown. */
+    private ManagedBuffer lookAgain() {
+        Found found = lookUp();
+        if (found.block == null) {
+            throw found.failure == null ? new IllegalStateException("Chunk was not found") : found.failure;
+        }
+        return found.block;
+    }
+
     private Found lookUp() {
         Found found = new Found();
         Long askedNanos = heldNanos;
         try {
-            ManagedBuffer block = sparks.next();
+            ManagedBuffer block = unreadable == null ? sparks.next() : unreadable;
+            unreadable = block;
             if (opensAtOnce && askedNanos != null && block instanceof FileSegmentManagedBuffer) {
                 // Such a server would refuse now if it could not open the file, and leave the connection open.
                 Path file = ((FileSegmentManagedBuffer) block).getFile().toPath();
                 file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
             }
             found.block = block;
+            unreadable = null;
         } catch (IOException e) {
             found.failure = new UncheckedIOException(e);
         } catch (RuntimeException e) {
@@ -145,7 +172,8 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
             found.deservesRetry = !hasFailed
                     && askedNanos != null
                     && MissingFiles.isLate(askedNanos)
-                    && (found.failure == null || !MissingFiles.tellsOfDeletion(found.failure));
+                    && found.failure != null
+                    && !MissingFiles.tellsOfDeletion(found.failure);
             hasFailed = true;
         }
         return found;
@@ -170,10 +198,14 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
         } else {
             giveBackName(found);
         }
+        countTaken();
+        return found;
+    }
+
+    private void countTaken() {
         if (++taken == chunks && heldNanos != null) {
             end();
         }
-        return found;
     }
 
     private synchronized boolean beginEarlyLook(boolean isItsTurn) {

@@ -54,7 +54,10 @@ final class Opening extends ChannelOutboundHandlerAdapter {
 
     private static Object openedAtOnce(AbstractResponseMessage success) {
         FileSegmentManagedBuffer lazy = (FileSegmentManagedBuffer) success.body();
-        ManagedBuffer body = new FileSegmentManagedBuffer(AT_ONCE, lazy.getFile(), lazy.getOffset(), lazy.size());
+        return withBody(success, new FileSegmentManagedBuffer(AT_ONCE, lazy.getFile(), lazy.getOffset(), lazy.size()));
+    }
+
+    static Object withBody(AbstractResponseMessage success, ManagedBuffer body) {
         return success instanceof StreamResponse
                 ? new StreamResponse(((StreamResponse) success).streamId, body.size(), body)
                 : new ChunkFetchSuccess(((ChunkFetchSuccess) success).streamChunkId, body);
