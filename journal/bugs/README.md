@@ -661,6 +661,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A lab run with a starved server passed as valid](starved-server-passes-as-valid.md)
 - [`import` refused a SWIM trace that a spreadsheet had saved](swim-quotes-and-exponents.md)
 - [A stream that had been tried the day before counted as a batch job](tried-stream-joins-the-batch.md)
+- [`estimate` denied the seeks of jobs with many short-lived executors](estimate-excuses-many-executors.md)
 
 ### Installing and operating
 

@@ -40,7 +40,16 @@ final class Estimate {
         }
 
         double seeksWaitS() {
-            boolean isSlow = seconds(Metric.FETCH_WAIT_MILLIS) - stage.warmUpMillis() / 1e3
+            return slowSmallWaitS(stage.warmUpMillis());
+        }
+
+        /** What seems slow only with the executors' first waits. */
+        double doubtfulWaitS() {
+            return slowSmallWaitS(0) - seeksWaitS();
+        }
+
+        private double slowSmallWaitS(long excusedMillis) {
+            boolean isSlow = seconds(Metric.FETCH_WAIT_MILLIS) - excusedMillis / 1e3
                     >= SEEK_MIN_S * (double) stage.metric(Metric.REMOTE_BLOCKS);
             return isSlow && blockBytes() < LARGE_BLOCK_BYTES ? blocksWaitS() : 0;
         }
@@ -72,7 +81,8 @@ final class Estimate {
     /** The last one is the answer. */
     List<String> lines() {
         double small = sum(Named::seeksWaitS) / runS;
-        double other = sum(Named::blocksWaitS) / runS - small;
+        double doubtful = sum(Named::doubtfulWaitS) / runS;
+        double other = Math.max(0, sum(Named::blocksWaitS) / runS - small - doubtful);
         double untimed = sum(Named::untimedReadsS) / runS;
         List<String> lines = new ArrayList<>(List.of(
                 String.format(
@@ -86,6 +96,11 @@ final class Estimate {
                 percent(other) + " on waiting for large ones, or for ones that came too quickly for a seek",
                 percent(untimed) + " was off the processor in stages that mostly read input or their own hosts' blocks",
                 ""));
+        if (doubtful > 0) {
+            lines.add(
+                    lines.size() - 1,
+                    percent(doubtful) + " went on small blocks that came slowly only while executors were new");
+        }
         if (small >= NOTABLE_SHARE) {
             lines.add("These waited longest for small blocks:");
             stages.stream()
@@ -102,11 +117,11 @@ final class Estimate {
                             named.stage.query())));
             lines.add("");
         }
-        lines.add(answer(small, other, untimed));
+        lines.add(answer(small, doubtful, other, untimed));
         return lines;
     }
 
-    private static String answer(double small, double other, double untimed) {
+    private static String answer(double small, double doubtful, double other, double untimed) {
         if (small >= NOTABLE_SHARE) {
             return "Worth a trial, if shuffles lie on hard disks or on volumes that are limited in operations. With no wait for those"
                     + " small blocks, tasks would be " + times(small)
@@ -115,6 +130,8 @@ final class Estimate {
             return "Perhaps. Tasks hardly waited for small blocks. If their time off the processor went on the cluster's own hard disks,"
                     + " they could be at most " + times(small + untimed)
                     + ". Object storage, Python and a lack of cores look the same, and gain nothing.";
+        } else if (small + doubtful >= NOTABLE_SHARE) {
+            return "Cannot tell. A new executor fetches slowly even from memory. Try the logs of longer jobs.";
         } else if (other >= NOTABLE_SHARE) {
             return "Probably not. These waits are not for seeks, so only choosing paths around weak or busy uplinks could help.";
         }

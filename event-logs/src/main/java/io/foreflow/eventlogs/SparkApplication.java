@@ -33,7 +33,7 @@ public final class SparkApplication {
     private static final Pattern PLUG_IN_EVENT = Pattern.compile("\\{\"Event\":\"org\\.apache\\.spark\\.");
 
     /** A new executor's first fetches wait for connections, and for classes to be loaded at both ends. */
-    private static final long WARM_UP_MILLIS = 1000;
+    private static final long WARM_UP_MILLIS = 250;
 
     private record Executor(String host, int cores) {}
 

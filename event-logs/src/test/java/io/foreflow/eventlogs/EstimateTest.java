@@ -159,7 +159,7 @@ class EstimateTest {
 
     /** Real Spark's first fetches took up to 24 ms a block from memory. */
     @ParameterizedTest
-    @CsvSource({"2, Probably not", "100, Worth a trial"})
+    @CsvSource({"2, Cannot tell", "8, Worth a trial", "100, Worth a trial"})
     void aNewExecutorsFirstWaitsAreNoSignOfSeeks(int tasksEach, String answer, @TempDir Path logs) throws IOException {
         stage("q", 100_000, 0, 0, 0);
         events.remove(2);
