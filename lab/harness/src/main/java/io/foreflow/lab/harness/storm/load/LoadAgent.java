@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays one host's part in the storms and the night, through the agent's own client. Its event loop owns it. */
 public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements {
-    /** How long before a storm its reducers start, and its sizes are known if they come first. The driver leaves at least this much time. */
+    /** How long before a storm its sizes are known, if they come first. The driver leaves at least this much time. */
     public static final long SIZES_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** An old storm completes from this long before the new one until this long after. */
@@ -101,7 +101,7 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
             planObservation(-SIZES_LEAD_NANOS, wave.demands, List.of());
         }
         planAnnouncements(wave, outputs, !storm.spec().sizesFirst());
-        planObservation(-SIZES_LEAD_NANOS, List.of(), storm.reducersOn(host));
+        planObservation(0, List.of(), storm.reducersOn(host));
         return List.copyOf(steps);
     }
 
