@@ -6,15 +6,17 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Does for one server what {@code expire-marks} has a real host's kernel do: from its agent's first renewal on, no mark outlasts one. One thread. */
+/** Does for one server what {@code expire-marks} has a real host's kernel do: a mark that its agent has ever given lasts no longer than a renewal. One thread. */
 final class ExpiringMarks implements AutoCloseable {
     private final DatagramChannel renewals;
     private final ByteBuffer datagram = ByteBuffer.allocateDirect(MarkRenewal.BYTES);
     private final Map<Integer, Long> endNanosByClientPort = new HashMap<>();
+    private final BitSet given = new BitSet();
 
     ExpiringMarks(InetSocketAddress server) {
         try {
@@ -25,10 +27,10 @@ final class ExpiringMarks implements AutoCloseable {
         }
     }
 
-    boolean allows(int clientPort) {
+    boolean allows(int clientPort, int dscp) {
         readRenewals();
         Long endNanos = endNanosByClientPort.get(clientPort);
-        return endNanos == null ? endNanosByClientPort.isEmpty() : endNanos - System.nanoTime() > 0;
+        return !given.get(dscp) || (endNanos != null && endNanos - System.nanoTime() > 0);
     }
 
     void readRenewals() {
@@ -36,6 +38,9 @@ final class ExpiringMarks implements AutoCloseable {
             while (renewals.receive(datagram.clear()) != null) {
                 if (!datagram.hasRemaining()) {
                     MarkRenewal renewal = MarkRenewal.read(datagram.flip());
+                    if (renewal.millis() > 0) {
+                        given.set(renewal.dscp());
+                    }
                     endNanosByClientPort.put(
                             renewal.clientPort(),
                             renewal.sentNanos() + TimeUnit.MILLISECONDS.toNanos(renewal.millis()));
