@@ -30,6 +30,17 @@ class ChurnTest {
     @Test
     void aHundredHostsJoinAndAThirdOfThemVanishAndNoOtherLosesItsLease(@TempDir(factory = InMemory.class) Path logs)
             throws Exception {
+        churn(logs);
+    }
+
+    /** Nothing else may write much to that disk meanwhile. */
+    @Test
+    @Tag("long")
+    void soItIsWhenEveryCommitWaitsForARealDisk(@TempDir Path logs) throws Exception {
+        churn(logs);
+    }
+
+    private static void churn(Path logs) throws Exception {
         ScheduledExecutorService night = Executors.newSingleThreadScheduledExecutor();
         try (JoinedCluster cluster = new JoinedCluster(3)) {
             cluster.logs = (config, network, machine, onFailure) ->
