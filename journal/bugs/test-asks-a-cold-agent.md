@@ -6,8 +6,8 @@
 
 **Cause.** Each failure was the first request for that agent's status. The likely cause, not proven, is that loading its classes outlasts the port's limit.
 
-**Fix.** The tests' start of an agent waits for that first answer, before any fault. No assertion has changed. Nobody else has read this change yet.
+**Fix.** The status server no longer counts its own work against that limit (2929ccae). A wait in the tests was tried first, and has been removed, since it also hid a successor that stalled beside a hung disk.
 
 **Cost.** None.
 
-**Test.** Those two.
+**Test.** Those two, and `StatusServerTest.aServersOwnWorkIsNotHeldAgainstItsNode`.

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.awaitility.core.ConditionFactory;
 import picocli.CommandLine;
 
@@ -51,7 +50,7 @@ final class AgentProcess implements AutoCloseable {
         System.exit(new CommandLine(new AgentCommand()).execute(arguments));
     }
 
-    /** Returns once the agent has tried to open its status port, and answers there if it could. */
+    /** Returns once the agent has tried to open its status port. */
     Process start(String moreKeys, String... options) throws IOException {
         files.agentConfig(moreKeys);
         Process agent = ChildJvm.running(AgentProcess.class, List.of(options), "--config", config.toString())
@@ -60,11 +59,6 @@ final class AgentProcess implements AutoCloseable {
                 .start();
         started.add(agent);
         SOON.until(() -> log().contains("Serving host"));
-        // The first answer loads its classes, which on crowded cores outlasts the port's limit.
-        SOON.until(() -> client.get(Address.loopback(files.statusPort), "/api/status")
-                .handle((reply, noPort) -> reply == null || !reply.body().startsWith("the node does not answer"))
-                .completeOnTimeout(true, 10, TimeUnit.SECONDS)
-                .join());
         return agent;
     }
 
