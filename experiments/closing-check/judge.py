@@ -4,6 +4,7 @@
 A breach of a limit on time begins with `late`. No stall of the machine excuses one."""
 import bisect
 import collections
+import itertools
 import json
 import sys
 
@@ -14,6 +15,7 @@ LEASE, FALLBACK = 160 * MS, 200 * MS
 DEATHS = {"kill", "wipe", "rewind", "tear", "power"}
 REMOVALS = DEATHS | {"pause", "isolate", "mute", "deafen", "part"}
 SITE = "server|worker"
+AFTERMATH = 30 * SECOND  # Spark goes on retrying for 15 s.
 
 
 def at(event):
@@ -23,6 +25,11 @@ def at(event):
 def next_after(events, moment):
     place = bisect.bisect_left(events, moment, key=at)
     return at(events[place]) if place < len(events) else NEVER
+
+
+def longest_gap(spans):
+    starts, ends = zip(*sorted(spans))
+    return max(start - end for start, end in zip(starts[1:], itertools.accumulate(ends, max)))
 
 
 def transfers(node, event):
@@ -114,10 +121,10 @@ class Judge:
                        f"partition {partition} of {reducer['shuffle']} differs")
 
     def no_failures(self):
-        """Only a fault of a shuffle server or of its whole host can excuse a failed fetch, and nothing a failed job."""
+        """Only a recent fault of a server or its host excuses a failed fetch, or reruns in the job that it met. Nothing excuses a failed job."""
         record = self.record
         for event in record["failed"]:
-            faults = record.faults_within(event["from_us"] - 30 * SECOND, at(event), f"server{event['host'][-1]}:{event['port']}")
+            faults = record.faults_within(event["from_us"] - AFTERMATH, at(event), f"server{event['host'][-1]}:{event['port']}")
             self.check("failures", any(fault.kind == "kill" for fault in faults), event["why"])
         reruns = [task for task in record["task"] if not task["good"] or task["attempt"] or task["stage_attempt"]]
         copies = collections.Counter(copy["job"] for copy in record["speculated"])
@@ -125,7 +132,9 @@ class Judge:
             job["FAILED_SHUFFLE"] or job["NUM_FAILED_REDUCES"] or job["NUM_FAILED_MAPS"]
             or job["TOTAL_LAUNCHED_MAPS"] > job["maps"] + copies[job["job"]])]
         for event in reruns + record["mishap"]:
-            self.check("failures", any(fault.kind in ("kill", "isolate") for fault in record.faults_within(0, at(event), SITE)),
+            is_failure = "line" in event or not event.get("good", True)
+            since = (at(event) if is_failure else self.start_of_job(event)) - AFTERMATH
+            self.check("failures", any(fault.kind in ("kill", "isolate") for fault in record.faults_within(since, at(event), SITE)),
                        str({key: value for key, value in event.items() if key != "rows"}))
         for end in record["application_exited"] + record["job_finished"] + record["job_failed"]:
             self.check("jobs", not end.get("status") and end["event"] != "job_failed", f"one failed at {at(end)}")
@@ -141,6 +150,11 @@ class Judge:
         for error in record["error"]:
             self.check("errors", self.amnesias and "gone back" in error["line"]
                        or any(error["line"].startswith(end["target"]) for end in record["exited"]), error["line"])
+
+    def start_of_job(self, event):
+        """A table's jobs run in turn, so each begins with the answer of the last."""
+        return max([at(answer) for answer in self.record["sums"] if at(answer) < at(event)
+                    and (answer["source"] == event["source"] or answer["table"] == event.get("table"))], default=0)
 
     def durability(self):
         """Only its agent's own ending or restart excuses a transfer. No run has a host away for 120 s."""
@@ -251,11 +265,7 @@ class Judge:
         acts += [("mark", event["host"].replace("worker", "agent"), event["sent_us"]) for event in record["marked"]]
         for figure, who, moment in acts:
             self.figures[figure] += 1
-            asked = self.leases[who].last_asked(moment)
-            if figure == "mark" and any(fault.kind == "pause" for fault in record.faults_within(asked, moment, f"server{who[5:]}")):
-                self.figures["marks_of_paused_servers"] += moment - asked > FALLBACK
-            else:
-                self.time(figure, moment - asked, FALLBACK, f"{who} at {moment}")
+            self.time(figure, moment - self.leases[who].last_asked(moment), FALLBACK, f"{who} at {moment}")
 
     def resumption(self):
         """Only where the leader's fault is the only one, since the promise needs a healthy quorum."""
@@ -275,18 +285,18 @@ class Judge:
         """A server's thread that waits for a disk is excused, so a hold is timed to when its thread was last seen free."""
         stuck = collections.defaultdict(list)
         for tick in self.record["late_tick"]:
-            stuck[tick["file"], tick["thread"]].append(tick)
+            stuck[tick["source"], tick["thread"]].append(tick)
 
         def last_free(hold, moment):
-            ticks = stuck[hold["file"], hold["thread"]]
+            ticks = stuck[hold["source"], hold["thread"]]
             return min([moment, hold["awake_us"]] + [tick["awake_us"] for tick in ticks[bisect.bisect(ticks, moment, key=at):][:1]])
         for hold in self.record["held"]:
             agent, port = "agent" + hold["who"][6], hold["who"].split(":")[1]
             self.figures["holds"] += 1
             if self.record.faults_within(hold["from_us"], at(hold), hold["who"]):
                 continue
-            limit = {"13562": 170, "9866": 4}.get(port, 100) * SECOND
-            self.time("hold", hold["awake_us"] - hold["from_us"], limit + FALLBACK, f"{hold['who']} at {at(hold)}")
+            limit = 4 * SECOND + FALLBACK if port == "9866" else 60 * SECOND
+            self.time("hold", hold["awake_us"] - hold["from_us"], limit, f"{hold['who']} at {at(hold)}")
             for fault in self.record.faults_within(hold["from_us"], at(hold), agent):
                 if fault.kind in ("kill", "pause"):
                     self.figures["table_releases" if port == "9866" else "releases"] += 1
@@ -294,18 +304,31 @@ class Judge:
                               f"{hold['who']} in {fault}")
 
     def idle_disks(self):
-        """A witness does not know a request's disk, so only a time in which all of its host's disks are idle counts."""
-        work, moved = collections.defaultdict(list), {}
+        """A hold is timed against its own disk, and those of the holds ahead of it on its connection. An unknown disk may be either."""
+        work, moved, connections = collections.defaultdict(list), {}, collections.defaultdict(list)
         # The rig of jobs flushes each disk every second, which is no work.
         for sample in self.record["sectors"] or self.record["disk"]:
-            disk, sectors = (sample["host"], sample["disk"]), (sample.get("read"), sample.get("written"))
-            work[sample["host"][-1]] += [at(sample)] * (not sample.get("idle", moved.get(disk) == sectors))
+            disk, sectors = (sample["host"][-1], sample["disk"]), (sample.get("read"), sample.get("written"))
+            if not sample.get("idle", moved.get(disk) == sectors):
+                work[disk].append(at(sample))
+                work[disk[0], None].append(at(sample))
             moved[disk] = sectors
         for hold in self.record["held"]:
-            start, end, busy = hold["from_us"], at(hold), work[hold["who"][6]]
-            if not self.record.faults_within(start, end, SITE):
-                times = [start, *busy[bisect.bisect(busy, start):bisect.bisect(busy, end)], end]
-                self.time("idle_disk", max(b - a for a, b in zip(times, times[1:])), 5 * SECOND, f"{hold['who']} at {end}")
+            connections[hold["source"], hold["connection"]].append(hold)
+            self.figures["holds_of_known_disks"] += hold["disk"] is not None
+
+        def working(host, disk, start, end):
+            times = work[host, disk]
+            return [(time, time) for time in times[bisect.bisect(times, start):bisect.bisect(times, end)]]
+        for hold in self.record["held"]:
+            start, end, host = hold["from_us"], at(hold), hold["who"][6]
+            busy = [(start, start), (end, end), *working(host, hold["disk"], start, end)]
+            busy += [(fault.began, fault.healed) for fault in self.record.faults_within(start, end, f"({SITE}){host}")]
+            if longest_gap(busy) > SECOND:
+                ahead = {each["disk"]: at(each) for each in connections[hold["source"], hold["connection"]]
+                         if each["from_us"] <= start and at(each) <= end}
+                busy += [span for disk, until in ahead.items() for span in working(host, disk, start, until)]
+            self.time("idle_disk", longest_gap(busy), 5 * SECOND, f"{hold['who']} at {end}")
 
     def evidence(self):
         record = self.record

@@ -3,8 +3,8 @@
 import collections
 import sys
 
-from judge import FALLBACK, MS, SECOND, Judge, at, routes, transfers
-from record import Record
+from judge import AFTERMATH, FALLBACK, MS, SECOND, Judge, at, routes, transfers
+from record import Fault, Record
 
 
 def forget(kind, facts):
@@ -71,6 +71,31 @@ def be_ready_early(record):
      ][0].update(ready=True, applied_index=0)
 
 
+def rerun_long_after_a_kill(**fields):
+    """The server was killed during an earlier job."""
+    def spoil(record):
+        task = record["task"][-1]
+        killed = at(task) + 2 * AFTERMATH
+        record.faults.append(Fault("kill", {"server1:7337"}, killed, killed, killed))
+        add(record, "sums", record["sums"][0] | {"source": task["source"], "at_us": killed + AFTERMATH + MS})
+        add(record, "task", task | fields | {"at_us": killed + AFTERMATH + SECOND})
+    return spoil
+
+
+def mark_while_paused(record):
+    stay_late("marked", "sent_us")(record)
+    packet = record["marked"][-1]
+    record.faults.append(Fault("pause", {f"server{packet['host'][-1]}:7337"}, *[packet["sent_us"]] * 3))
+
+
+def hold_beside_a_busy_disk(record):
+    hold = [each for each in record["held"] if each["disk"] is not None][0]
+    add(record, "held", hold | {"from_us": SECOND, "awake_us": 7 * SECOND, "at_us": 7 * SECOND})
+    for second in range(8):
+        add(record, "sectors" if record["sectors"] else "disk",
+            {"at_us": second * SECOND, "host": "worker" + hold["who"][6], "disk": 1 - hold["disk"], "idle": False})
+
+
 PLANTS = [
     ("a wrong sum", "answers", lambda record: record["sums"][0]["rows"][0].__setitem__(2, 1)),
     ("a wrong byte", "blocks", lambda record: record["got"][0].update(checksum=1)),
@@ -80,6 +105,8 @@ PLANTS = [
     ("two blocks swapped", "reducers", lambda record: record["fetched"][0]["checksums"].reverse()),
     ("a failed fetch", "failures", lambda record: record["failed"].append(record["got"].pop(0) | {"why": "planted"})),
     ("a task run again", "failures", lambda record: record["task"][0].update(attempt=1)),
+    ("a task that fails long after a kill", "failures", rerun_long_after_a_kill(good=False)),
+    ("a rerun in a job after a kill", "failures", rerun_long_after_a_kill(good=True, attempt=1)),
     ("a failed job", "jobs", lambda record: record["application_exited"][0].update(status=1)),
     ("a lost transfer", "ledgers", forget("acknowledged", transfers)),
     ("a lost destination", "ledgers", forget("binding_acknowledged", routes)),
@@ -96,11 +123,13 @@ PLANTS = [
     ("a lease with no acknowledgement", "late acknowledgement", never_acknowledge),
     ("steering at 201 ms", "late steering", stay_late("steered", "last_us")),
     ("a mark at 201 ms", "late mark", stay_late("marked", "sent_us")),
+    ("a paused server's mark at 201 ms", "late mark", mark_while_paused),
     ("a failover of over 1 s", "late failover", resume_late),
     ("a release at 201 ms", "late release", hold_on),
     ("a hold at idle disks", "late idle_disk", lambda record: add(record, "held", record["held"][0] | {
         "from_us": SECOND, "awake_us": 7 * SECOND, "at_us": 7 * SECOND})),
-    ("an endless hold", "late hold", lambda record: record["held"][0].update(from_us=at(record["held"][0]) - 180 * SECOND)),
+    ("a hold at an idle disk beside a busy one", "late idle_disk", hold_beside_a_busy_disk),
+    ("a hold of 61 s", "late hold", lambda record: record["held"][0].update(from_us=record["held"][0]["awake_us"] - 61 * SECOND)),
 ]
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ NEVER = 2**62
 MISHAP = re.compile(r"Retrying fetch|FetchFailed|Failed while starting block fetches|Failed to shuffle|Fetch Failure"
                     r"|Failed to (connect|verify reply)|Shuffle output from .* failed|Failed to read data"
                     r"|TASK_ATTEMPT_FINISHED.*status=(FAILED|KILLED)")
+DISK = re.compile(r"/\d(\d)/mnt/")
 STAMP = re.compile(r"(\d\d)[-/](\d\d)[-/](\d\d)[ T](\d\d):(\d\d):(\d\d)")
 
 
@@ -36,12 +37,17 @@ class Record(collections.defaultdict):
             for line in open(file):
                 if line.endswith("\n"):
                     event = json.loads(line)
-                    self[event["event"]].append(event | {"who": machine or event.get("node"), "file": file.name})
+                    self[event["event"]].append(event | {"who": machine or event.get("node"), "source": file.name})
         for file in Path(directory).glob("logs/**/*"):
             if file.is_file():
                 self.read_log(file)
         for events in self.values():
             events.sort(key=lambda event: event["at_us"])
+        files = {(event["source"], event["request"]): event["file"] for event in self["located"]}
+        for hold in self["held"]:
+            disk = DISK.search(hold.get("file") or files.get((hold["source"], hold.get("request")), ""))
+            hold["disk"] = int(disk[1]) if disk else None
+            hold.setdefault("connection", hold["thread"])  # The raw rig has a witness for each connection.
         ends = {event["fault"]: event["at_us"] for event in self["fault_ended"]}
         self.faults = [Fault(each["kind"], set(each["targets"]), each["from_us"], each["struck_us"], each["at_us"])
                        for each in self["fault"]]

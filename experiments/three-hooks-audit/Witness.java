@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javassist.ClassPool;
 import javassist.CtClass;
 
@@ -25,6 +27,9 @@ public class Witness implements ClassFileTransformer {
 
     /** An event loop's last two ticks. It went through all its tasks after the earlier one, so it was not stuck then. */
     private static final ThreadLocal<long[]> TICKS = new ThreadLocal<>();
+
+    private static final ThreadLocal<Object> IN_HAND = new ThreadLocal<>();
+    private static final Pattern DISK = Pattern.compile("/\\d\\d/mnt/");
 
     private static PrintStream record;
     private static String node;
@@ -40,7 +45,7 @@ public class Witness implements ClassFileTransformer {
 
     @Override
     public byte[] transform(ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] bytes) {
-        if (name == null || !name.matches("org/apache/spark/network/\\w+/(MessageDecoder|TransportChannelHandler)"
+        if (name == null || !name.matches("org/apache/spark/network/\\w+/(MessageDecoder|TransportChannelHandler|ChunkFetchSuccess)"
                 + "|org/apache/hadoop/mapred/Fadvised(FileRegion|ChunkedFile)|io/netty/.*/(ChunkedWriteHandler|DefaultFileRegion)"
                 + "|.*/DataNodeSites")) {
             return null;
@@ -55,20 +60,21 @@ public class Witness implements ClassFileTransformer {
                         }
                     }
                 }
-                case "TransportChannelHandler" -> type.getDeclaredMethod("acceptInboundMessage").insertBefore("Witness.went($1);");
-                case "ChunkedWriteHandler" -> type.getDeclaredMethod("write").insertBefore("Witness.went($2);");
+                case "TransportChannelHandler" -> type.getDeclaredMethod("acceptInboundMessage").insertBefore("Witness.went($1, $0);");
+                case "ChunkFetchSuccess" -> type.getDeclaredConstructors()[0].insertAfter("Witness.answers($2);");
+                case "ChunkedWriteHandler" -> type.getDeclaredMethod("write").insertBefore("Witness.went($2, $0);");
                 case "DataNodeSites" -> {
                     for (String site : List.of("readBegins", "sending")) {
                         type.getDeclaredMethod(site).insertBefore("Witness.came(Thread.currentThread(), null);");
-                        type.getDeclaredMethod(site).insertAfter("Witness.went(Thread.currentThread());");
+                        type.getDeclaredMethod(site).insertAfter("Witness.went(Thread.currentThread(), Thread.currentThread());");
                     }
                 }
-                case "DefaultFileRegion" -> type.getDeclaredMethod("deallocate").insertBefore("Witness.went($0);");
+                case "DefaultFileRegion" -> type.getDeclaredMethod("deallocate").insertBefore("Witness.went($0, $0);");
                 default -> {
-                    type.getDeclaredConstructors()[0].insertAfter("Witness.came($0, " + LOOP + ");");
+                    type.getDeclaredConstructors()[0].insertAfter("Witness.came($0, " + LOOP + "); Witness.reads($0, $0.identifier);");
                     // A hold also ends when its reducer hangs up, and the file is closed.
                     for (var close : type.getDeclaredMethods("close")) {
-                        close.insertBefore("Witness.went($0);");
+                        close.insertBefore("Witness.went($0, $0);");
                     }
                 }
             }
@@ -96,12 +102,30 @@ public class Witness implements ClassFileTransformer {
         CAME.put(request, now());
     }
 
-    public static void went(Object request) {
+    public static void went(Object request, Object connection) {
         Long since = CAME.remove(request);
+        IN_HAND.set(request);
         long now = now();
         if (since != null && now - since >= HOLD_MICROS_MIN) {
-            note("held", since, now, awake(TICKS.get() == null ? now : TICKS.get()[0]));
+            note("held", since, now, awake(TICKS.get() == null ? now : TICKS.get()[0])
+                    + identity("request", request) + identity("connection", connection));
         }
+    }
+
+    /** Spark makes an answer on the thread that has just been given its request. */
+    public static void answers(Object block) {
+        reads(IN_HAND.get(), block);
+    }
+
+    public static void reads(Object request, Object file) {
+        Matcher disk = DISK.matcher(String.valueOf(file));
+        if (disk.find()) {
+            note("located", now(), now(), identity("request", request) + ",\"file\":\"" + disk.group() + "\"");
+        }
+    }
+
+    private static String identity(String key, Object object) {
+        return ",\"" + key + "\":" + System.identityHashCode(object);
     }
 
     /**
