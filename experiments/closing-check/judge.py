@@ -300,7 +300,8 @@ class Judge:
             for fault in self.record.faults_within(hold["from_us"], at(hold), agent):
                 if fault.kind in ("kill", "pause"):
                     self.figures["table_releases" if port == "9866" else "releases"] += 1
-                    self.time("release", last_free(hold, fault.healed) - max(fault.struck, hold["from_us"]), FALLBACK,
+                    back = fault.healed if fault.kind == "pause" else at(hold)  # A successor inherits no hold.
+                    self.time("release", last_free(hold, back) - max(fault.struck, hold["from_us"]), FALLBACK,
                               f"{hold['who']} in {fault}")
 
     def idle_disks(self):
