@@ -174,3 +174,70 @@ They ran on five cores of a machine of 32, which other work shared. At first thr
 `PromptnessIT` had once taken 209 ms, at a load of 75, after the hook's thread began to sleep until its lease ends. Reading found a race: an end that came
 between a look and the reckoning of the next sleep counted as dealt with, which cost 25 ms of a margin of 50. `LeaseTest` failed on that, and it is mended.
 Nothing shows that it caused the 209 ms, or `SparkIT`'s 202. A renewal that brings an end forward can still wait 25 ms for a look, where it waited 5.
+
+## After expiring marks, early look-ups and the restored roster
+
+A fourth model that wrote none of the changes read the diff of tests and of the lab's checker from 6c90e239 to 907b1219, and f08ef0b8. [Another entry](weakened-promises-and-tests.md) lists what had been weakened before that.
+
+### Eased, and made strict again
+
+| Test | What had come to pass | Now |
+|---|---|---|
+| `AgentProcess` | A new agent could go on saying that it does not answer, even beside a hung disk | The wait is gone, since the status server was mended. On two crowded cores, `HungDiskIT` passed twice and `AgentCommandIT` once |
+| `ChurnTest` | Its logs were in memory, so extra syncs for a join would cost nothing | The form on a real disk is back as a `long` test, and passed its one run. **CI runs only the other** |
+| The lab's `ExpiringMarks` | After any renewal it cleared every mark. The kernel clears only those that an agent has given | It does as the kernel does |
+
+### Weaker
+
+| Test | What it no longer shows |
+|---|---|
+| `RunIT` | That a hook takes its marks off, since the forwarder ends them anyway. `PromptnessIT` shows that, and `MarkExpiryTest` shows that the kernel acts as the forwarder assumes. The latter needs root |
+| `RandomNightsTest`, seeds 700000006577 and 940000038909 | That none of Hadoop's holds reaches the last limit. None does, but the excuse for slow links would allow it |
+| `ObservationTest`, the trickle | That the whole day's wait is notable. It asks that of the one shuffle, which `VerdictTest` takes on to the verdict. No test goes from fetches to that verdict |
+| `DataNodeIT`, no look at the disk | It now lists the hook's calls, since the DataNode opens the block first. It would miss a look through one of Hadoop's own methods. Today the hook asks only for two paths, a length and a count |
+| `MissingFilesIT`, a deleted directory | That a connection survives a deletion from before the request. It deletes during the hold, which is what is promised |
+| `MissingFilesIT`, a late look-up | That the client retries after an outage. The hook now tries again itself, and the fetch fails for good if the disk stays away |
+| `BlockPagesTest` | Before Linux 6.5, that the first short range is read whole. From 6.5 it is stricter by a page |
+| `FaultyHostTest`, a renamed machine | That one with no token file runs on. Its token is now a void one |
+
+### As strict, or stricter
+
+| Tests | Change |
+|---|---|
+| `EpochCheck`, `FallbackCheck`, `CheckerTest`, `HoldAudit`, `OneHotDiskTest`, `KernelQueueTest` | Excuses have gone, and the earlier limits are back |
+| `PromptnessIT`, `GateTest`, the hook's `HadoopIT` | A held map's header now goes first. No byte of its block may have come before the agent is struck, and the 200 ms stand |
+| `LastMarksIT`'s paused server, now in `MarkExpiryTest` | Packets after 200 ms, where it was a socket's option after 1 s |
+| `PunctualityTest`, `LongRoundTest`, `LeaseTest`, `HookedMarksTest`, `HeapNeedTest` | Lower limits. The deleted cases asserted an allowance that has gone |
+| `LostRosterTest`, `StaleRosterTest`, `JoiningTest` | A lost log no longer renumbers a host, so a newcomer or an unsealed copy does. The outcomes are the same |
+| `RandomRosterTest` | More steps and checks. Its seeds play other stories |
+| `HungDiskIT`, `RelayTest`, `ReusedIdTest`, `ControllerTest` | An expected failure each now passes. The last hands the bookmark over itself, and `GoneBackIT` does that with real processes |
+| The rest of `MissingFilesIT`, `DoctorTest`, `VerdictTest`, `LoopDelayTest`, `DiskPagesTest`, `DiskScansTest`, `DataNodeTest`, `WhoMayJoinTest`, `WatchdogTest`, `ChartIT`, `InstallFaultsIT` | Moved, rewired, or with further assertions |
+
+### New tests on a crowded machine
+
+Twenty-seven classes with new or changed tests ran once each, with no privileges, on two cores that other work shared, at loads of 80 to 180. None failed, and the cases that need root were skipped.
+`PassingFaultsIT`, `CrowdIT`, `InstallFaultsIT`, `StatusServerTest`, `RelayTest` and the hook's `HadoopIT` were only read. Reading found three hazards:
+
+- `MarkExpiryTest` counts from when `kill` returns, but a JVM's threads run on until one of them has had a core to take the signal.
+- `MissingFilesIT` asks again after a lapse, but not after one in the few milliseconds before it removes a file.
+- The `long` sweep of `RandomNightsTest` draws 2,000 nights, and about one in 500 is known to fail.
+
+### The closing check's judge
+
+| It excused | Now |
+|---|---|
+| Every rerun after any kill or cut of a server | A failure within 30 s of the fault's end, and reruns in a job that ran within that time |
+| A hold at an idle disk while the host's other disk worked, or that met any host's fault | Only work at its own disk, or at one ahead of it on its connection, and the time of its own host's fault. The witnesses tell the disk |
+| A paused server's marks | Nothing |
+| Holds of up to 100 or 170 s | Up to 60 s, since these loads are small |
+| Any time after a killed agent was started again | Nothing. A planted fault found this |
+
+The former judge missed four new planted faults, and this one notices them. It noticed all 27 of the 31 that fit these runs of caee2ba2, and passed the runs themselves. Times are the worst, in ms.
+
+| Run | Load | Faults | Holds | Whose disk is known | At an idle disk | Mark |
+|---|---|---|---|---|---|---|
+| `raw` | 99 | 41 | 8,952 | 1,099 | 3,099 | 124 |
+| `spark` | 92 | 47 | 1,362 | 1,134 | 2,004 | 122 |
+| `hadoop` | 201 | 53 | 1,156 | 639 | 1,029 | 77 |
+
+**A hold whose disk is not known is still excused by either disk.** So is every table read. A stuck thread is still taken to wait for a disk. The other runs were not repeated.
