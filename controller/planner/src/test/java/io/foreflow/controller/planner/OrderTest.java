@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderTest {
     private static final Reducer REDUCER = Reducer.newBuilder()
@@ -262,8 +263,9 @@ class OrderTest {
         assertThat(rank(1, 0)).isGreaterThan(rank(59, 0));
     }
 
-    @Test
-    void aTenantWhoseBytesAreReportedInLumpsPaysForThemAll() {
+    @ParameterizedTest
+    @ValueSource(ints = {10, 19})
+    void aTenantWhoseBytesAreReportedInLumpsPaysForThemAll(int othersMegabytes) {
         cluster.demand(0, 1, 90_000 * MB);
         cluster.demand(1, 2, 1000 * MB);
         cluster.jobRules = List.of(rule("{match: 'job1', tenant: b, priority: 0}"));
@@ -271,7 +273,7 @@ class OrderTest {
 
         for (int second = 1; second <= 20; second++) {
             cluster.demand(0, 1, (90_000 - second / 5 * 100) * MB);
-            cluster.demand(1, 2, (1000 - second * 10) * MB);
+            cluster.demand(1, 2, (1000 - second * othersMegabytes) * MB);
             cluster.run(1);
         }
 

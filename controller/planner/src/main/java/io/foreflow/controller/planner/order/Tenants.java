@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Gives the first turn to the tenant that has had least. Each byte that is fetched costs its tenant the time that the
- * cluster has lately taken for one. What they have queued does not count, so neither many jobs nor small ones gain anything.
+ * Gives the first turn to the tenant that has had least. Accounts are in bytes, so that lumps cost as much as pieces.
+ * What they have queued does not count, so neither many jobs nor small ones gain anything.
  */
 final class Tenants {
     private static final double BORROWED_MAX_SECONDS = 20;
@@ -21,18 +21,19 @@ final class Tenants {
      */
     private static final double OWED_MAX_SECONDS = BORROWED_MAX_SECONDS + 5;
 
-    /** Bytes are reported in lumps, and a lump must cost as much as the same bytes in pieces. So prices change slowly. */
-    private static final double PRICE_MEMORY_SECONDS = 20;
+    /** Those seconds go by the cluster's rate over about this long. */
+    private static final double RATE_MEMORY_SECONDS = 20;
 
     /** How much less each tenant with work has had than the one that has had most. */
-    private final Object2DoubleOpenHashMap<String> owedSeconds = new Object2DoubleOpenHashMap<>();
+    private final Object2DoubleOpenHashMap<String> owedBytes = new Object2DoubleOpenHashMap<>();
 
     private final Object2IntOpenHashMap<String> turns = new Object2IntOpenHashMap<>();
     private List<ShuffleState> charged = List.of();
-    private double owedMostSeconds;
+    private double owedMostBytes;
     private long chargedNanos;
     private double recentSeconds;
     private double recentBytes;
+    private double bytesPerSecond = Double.POSITIVE_INFINITY;
 
     /** Takes every shuffle that has work, with its rule. A tenant that had none starts level with the most owed. */
     void charge(List<ShuffleState> shuffles, long nowNanos) {
@@ -45,28 +46,30 @@ final class Tenants {
             fetchedBytes.addTo(shuffle.rule.tenant(), bytes);
         }
         charged = List.copyOf(shuffles);
-        // Deleted files look like fetched ones, and must not set the price for minutes.
-        long mostBytes = recentBytes < 1 ? Long.MAX_VALUE : (long) Math.ceil(recentBytes);
+        // Deleted files look like fetched ones, and must not set the rate for minutes.
+        long mostBytes = recentBytes < 1
+                ? Long.MAX_VALUE
+                : (long) Math.ceil(Math.max(recentBytes, RATE_MEMORY_SECONDS / 2 * bytesPerSecond));
         fetchedBytes.replaceAll((tenant, bytes) -> Math.min(bytes, mostBytes));
         long allBytes = fetchedBytes.values().longStream().sum();
-        double seconds = owedSeconds.isEmpty() ? 0 : (double) (nowNanos - chargedNanos) / 1e9;
-        double kept = StrictMath.exp(-seconds / PRICE_MEMORY_SECONDS);
+        double seconds = owedBytes.isEmpty() ? 0 : (double) (nowNanos - chargedNanos) / 1e9;
+        double kept = StrictMath.exp(-seconds / RATE_MEMORY_SECONDS);
         chargedNanos = nowNanos;
         recentSeconds = kept * recentSeconds + seconds;
         recentBytes = kept * recentBytes + (double) allBytes;
-        double secondsPerByte = allBytes == 0 ? 0 : recentSeconds / recentBytes;
-        owedSeconds.keySet().retainAll(fetchedBytes.keySet());
+        bytesPerSecond = allBytes == 0 ? bytesPerSecond : recentBytes / recentSeconds;
+        owedBytes.keySet().retainAll(fetchedBytes.keySet());
         for (String tenant : fetchedBytes.keySet()) {
-            double before = owedSeconds.getOrDefault(tenant, owedMostSeconds);
-            owedSeconds.put(tenant, before - secondsPerByte * (double) fetchedBytes.getLong(tenant));
+            double before = owedBytes.getOrDefault(tenant, owedMostBytes);
+            owedBytes.put(tenant, before - (double) fetchedBytes.getLong(tenant));
         }
-        double least = owedSeconds.values().doubleStream().min().orElse(0);
-        owedSeconds.replaceAll((tenant, owed) -> Math.min(OWED_MAX_SECONDS, owed - least));
-        owedMostSeconds = owedSeconds.values().doubleStream().max().orElse(0);
+        double least = owedBytes.values().doubleStream().min().orElse(0);
+        owedBytes.replaceAll((tenant, owed) -> Math.min(OWED_MAX_SECONDS * bytesPerSecond, owed - least));
+        owedMostBytes = owedBytes.values().doubleStream().max().orElse(0);
 
         turns.clear();
-        owedSeconds.keySet().stream()
-                .sorted(Comparator.<String>comparingDouble(tenant -> -owedSeconds.getDouble(tenant))
+        owedBytes.keySet().stream()
+                .sorted(Comparator.<String>comparingDouble(tenant -> -owedBytes.getDouble(tenant))
                         .thenComparing(Comparator.naturalOrder()))
                 .forEachOrdered(tenant -> turns.put(tenant, turns.size()));
     }
@@ -78,6 +81,6 @@ final class Tenants {
 
     /** Whether it may go out of turn, and pay later. */
     boolean mayBorrow(String tenant) {
-        return owedMostSeconds - owedSeconds.getDouble(tenant) < BORROWED_MAX_SECONDS;
+        return owedMostBytes - owedBytes.getDouble(tenant) < BORROWED_MAX_SECONDS * bytesPerSecond;
     }
 }
