@@ -66,6 +66,14 @@ class OneHotDiskTest {
     }
 
     @Test
+    @ExpectedToFail(value = "as with Spark's limit", withExceptions = AssertionError.class)
+    void soDoesHadoopsWithVeryLittleMemory() {
+        RunReport report = play("hadoop", "racks: 4, hosts_per_rack: 4, reduce_slots: 24, agent_memory: 10MB", 200, 60);
+
+        assertThat(report.makespanS()).isLessThan(1.25 * report.boundS());
+    }
+
+    @Test
     void urgentLongBlocksDoNotKeepOldOnesOffTheirConnectionForAMinute() {
         RunReport report = play("racks: 1, hosts_per_rack: 1, reduce_slots: 24, agent_memory: 700MB", 95, 13);
 

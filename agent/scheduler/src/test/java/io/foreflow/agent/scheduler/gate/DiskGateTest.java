@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest {
     private final TestHost host = new TestHost();
@@ -196,6 +197,32 @@ class DiskGateTest {
         local.running.forEach(pull -> pull.networkRate = 0);
         local.run(4);
         assertThat(local.released).hasSize(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a fetch that was let in cannot be held again", withExceptions = AssertionError.class)
+    void readersThatGaveWayAndGoOnKeepASetLimit() {
+        TestHost local = new TestHost(TestHost.local(2));
+        List<Pull> pulls = backlog(local, local.write(0, 2000 * MB), 6);
+        pulls.forEach(pull -> pull.networkRate = 0);
+        local.run(6);
+        pulls.forEach(pull -> pull.networkRate = 100 * MB);
+        local.run(2);
+
+        assertThat(local.running).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a try shows how many streams a disk can bear", withExceptions = AssertionError.class)
+    void aDiskKeepsItsRateWhileItsLimitIsLearnt() {
+        host.diskRate = TestHost.disk(1, 40);
+        backlog(host, host.write(0, 300 * MB), 20);
+        for (int second = 0; second < 10; second++) {
+            long before = host.deliveredBytes;
+            host.run(1);
+
+            assertThat(host.deliveredBytes - before).isGreaterThan(120 * MB);
+        }
     }
 
     @Test
