@@ -159,7 +159,13 @@ public final class Deployment implements AutoCloseable {
         return IntStream.range(0, roots.size())
                 .mapToObj(number -> {
                     Path root = roots.get(number).toAbsolutePath();
-                    return new Volume(root, number, lookups.apply(root), () -> events.newWatcher(roots.size()), loop);
+                    return new Volume(
+                            root,
+                            number,
+                            roots.size(),
+                            lookups.apply(root),
+                            () -> events.newWatcher(roots.size()),
+                            loop);
                 })
                 .toList();
     }

@@ -81,6 +81,7 @@ public final class OutputTable<K> {
         if (entry.output == null && entry.index != null && entry.data != null) {
             entry.output = factory.make(key, entry.index, entry.data);
             outputs++;
+            quota.countIn(application, entry.output.shuffle().key(), 1);
             observer.outputWritten(entry.output, System.nanoTime());
         }
     }
@@ -100,6 +101,7 @@ public final class OutputTable<K> {
             IndexedOutput output = entry.output;
             entry.output = null;
             outputs--;
+            quota.countIn(applicationOf.apply(key), output.shuffle().key(), -1);
             observer.outputRemoved(output, System.nanoTime());
         } else {
             entries.remove(key);

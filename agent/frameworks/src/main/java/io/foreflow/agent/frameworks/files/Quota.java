@@ -1,9 +1,14 @@
 package io.foreflow.agent.frameworks.files;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
 /** The {@link Shares} of the memory for map outputs. The loop charges it, and threads that read indexes ask it first. */
 public final class Quota {
     /** About 150 MB in the whole agent. */
     private static final long OUTPUTS_MAX = 200_000;
+
+    /** Each takes as much as two outputs. */
+    private static final long SHUFFLES_MAX = 65_536;
 
     /** 64 MB. */
     private static final long OFFSETS_MAX = 8_000_000;
@@ -19,6 +24,11 @@ public final class Quota {
     private final LimitsReached limits = new LimitsReached(System::nanoTime);
     private final Shares outputs;
     private final Shares offsets;
+    private final Shares shuffles = new Shares(SHUFFLES_MAX, application -> {});
+
+    /** The loop's. */
+    private final Long2IntOpenHashMap outputsByShuffle = new Long2IntOpenHashMap();
+
     private final Shares text = new Shares(TEXT_BYTES_MAX, application -> limits.add(application, Limit.LOG_TEXT));
 
     public Quota() {
@@ -46,7 +56,7 @@ public final class Quota {
 
     /** Whether the application may have another output. */
     boolean hasRoom(String application) {
-        boolean fits = outputs.leftFor(application) > 0;
+        boolean fits = outputs.leftFor(application) > 0 && shuffles.leftFor(application) > 0;
         if (!fits) {
             outputs.ranShort(application);
         }
@@ -61,6 +71,13 @@ public final class Quota {
     int offsetsFor(String application) {
         long share = offsets.leftFor(application) / OUTPUT_SHARE_DIVISOR;
         return (int) Math.max(KEPT_MIN, Math.min(Offsets.PARTITIONS_MAX, share));
+    }
+
+    /** A shuffle has one whole output more, or one fewer. */
+    void countIn(String application, long shuffle, int sign) {
+        int before = outputsByShuffle.addTo(shuffle, sign);
+        shuffles.give(application, Integer.signum(before) - Integer.signum(before + sign));
+        outputsByShuffle.remove(shuffle, 0);
     }
 
     /** Negative counts give room back. */

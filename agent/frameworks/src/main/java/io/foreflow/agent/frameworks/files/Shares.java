@@ -5,16 +5,23 @@ import java.util.function.Consumer;
 
 /**
  * A number of things that applications share. One may hold three times what is still free, so it takes at most three
- * quarters, and there is room left for the next. Safe from any thread.
+ * quarters, and there is room left for the next. Ten large ones would still leave nothing, so small ones may overdraw it. Safe from any thread.
  */
 public final class Shares {
     private static final int HELD_PER_FREE = 3;
 
+    /** An application is small until it holds this part. */
+    private static final int SMALL_DIVISOR = 256;
+
+    private static final int OVERDRAFT_DIVISOR = 8;
+
     private final Object2LongOpenHashMap<String> held = new Object2LongOpenHashMap<>();
     private final Consumer<String> onShortage;
+    private final long count;
     private long free;
 
     public Shares(long count, Consumer<String> onShortage) {
+        this.count = count;
         this.free = count;
         this.onShortage = onShortage;
     }
@@ -30,7 +37,10 @@ public final class Shares {
 
     /** How many more it may take. */
     public synchronized long leftFor(String application) {
-        return (HELD_PER_FREE * free - heldBy(application)) / (HELD_PER_FREE + 1);
+        long own = heldBy(application);
+        return Math.max(
+                (HELD_PER_FREE * free - own) / (HELD_PER_FREE + 1),
+                Math.min(count / SMALL_DIVISOR - own, free + count / OVERDRAFT_DIVISOR));
     }
 
     boolean tryTake(String application) {

@@ -22,15 +22,25 @@ public final class TaskFiles {
     /** Enough for 160 maps of 200 files each. More are not followed. */
     private static final int FILES_MAX = 32_768;
 
+    /** Of each kind, which is about 80 MB in all. */
+    private static final int HOST_FILES_MAX = 131_072;
+
     private static final int FINISHED_MAX = 256;
 
     private final Map<Path, Long> begunNanosByScratch = new ConcurrentHashMap<>();
     private final Set<Path> outputs = ConcurrentHashMap.newKeySet();
     private final BlockingQueue<Path> finished = new ArrayBlockingQueue<>(FINISHED_MAX);
 
+    private final int filesMax;
+
+    /** @param disks how many the host has */
+    public TaskFiles(int disks) {
+        filesMax = Math.min(FILES_MAX, HOST_FILES_MAX / disks);
+    }
+
     /** A file that its task will read back and delete. Returns whether there was room for it. */
     public boolean scratchBegun(Path path, long nowNanos) {
-        boolean fits = begunNanosByScratch.size() < FILES_MAX;
+        boolean fits = begunNanosByScratch.size() < filesMax;
         if (fits) {
             begunNanosByScratch.putIfAbsent(path, nowNanos);
         }
@@ -39,7 +49,7 @@ public final class TaskFiles {
 
     /** A map's output, under a temporary name. Returns whether there was room for it. */
     public boolean outputBegun(Path path) {
-        boolean fits = outputs.size() < FILES_MAX;
+        boolean fits = outputs.size() < filesMax;
         if (fits) {
             outputs.add(path);
         }

@@ -21,15 +21,16 @@ public final class Volume {
     private final Supplier<TreeWatcher> newWatcher;
     private final Handoff toLoop;
     private final long startedNanos = System.nanoTime();
-    private final TaskFiles taskFiles = new TaskFiles();
+    private final TaskFiles taskFiles;
     final Lookups lookups;
     private @Nullable TreeWatcher watcher;
     private boolean isTailed;
 
-    Volume(Path root, int number, Lookups lookups, Supplier<TreeWatcher> newWatcher, Executor loop) {
+    Volume(Path root, int number, int volumes, Lookups lookups, Supplier<TreeWatcher> newWatcher, Executor loop) {
         RegularFile.allowLinksAbove(root);
         this.root = root;
         this.number = number;
+        this.taskFiles = new TaskFiles(volumes);
         this.lookups = lookups;
         this.newWatcher = newWatcher;
         this.toLoop = new Handoff(loop);

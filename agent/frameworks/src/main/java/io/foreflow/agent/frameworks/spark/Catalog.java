@@ -8,6 +8,7 @@ import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Names;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,6 +36,7 @@ final class Catalog {
     private static final int AWAITING_SEARCH_MAX = 1024;
     private static final int STORES_MAX = 16_384;
     private static final int DIRECTORIES_MAX = 16_384;
+    private static final int OLDEST_STORES_MAX = 256;
     private static final int BARE_STORES_MAX = 1024;
 
     private record Holder(Path directory, Volume disk) {}
@@ -80,6 +83,11 @@ final class Catalog {
     private final Function<ExecutorId, Store> newStore;
     private final Map<ExecutorId, Store> stores = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Path, ExecutorId> executorsByDirectory = new Recent<>(DIRECTORIES_MAX);
+
+    // So that no call walks all stores. Those that have no directory, by their last use, and those that have no list.
+    private final ReferenceLinkedOpenHashSet<Store> bare = new ReferenceLinkedOpenHashSet<>();
+    private final Set<Store> unlisted = new ReferenceLinkedOpenHashSet<>();
+
     private boolean watching;
 
     Catalog(Deployment deployment, Layout layout, Function<ExecutorId, Store> newStore) {
@@ -136,20 +144,23 @@ final class Catalog {
         boolean agrees = known.listing == null
                 ? listing.directories().containsAll(known.directories.keySet())
                 : listing.directories().equals(known.listing.directories());
-        stores.values().stream()
-                .filter(other -> other == known
-                        ? !agrees
-                        : other.listing == null
-                                && listing.directories().stream().anyMatch(other.directories::containsKey))
+        if (!agrees) {
+            drop(known);
+        }
+        unlisted.stream()
+                .filter(other ->
+                        other != known && listing.directories().stream().anyMatch(other.directories::containsKey))
                 .toList()
                 .forEach(this::drop);
         Store store = storeOf(listing.executor());
         boolean isNews = !listing.equals(store.listing);
         if (!store.keep(listing)) {
             // Nothing else ends a list whose directories are on none of the disks.
-            bareStores().forEach(this::drop);
+            unlisted.add(store);
+            List.copyOf(bare).forEach(this::drop);
             return;
         }
+        unlisted.remove(store);
         for (Path directory : listing.directories()) {
             deployment.locate(directory, disk -> claim(store, new Holder(directory, disk)), () -> {
                 if (isNews) {
@@ -301,6 +312,7 @@ final class Catalog {
     private void claim(Store store, Holder holder) {
         if (!store.isClosed()) {
             executorsByDirectory.put(holder.directory(), store.executor);
+            bare.remove(store);
             store.directories.putIfAbsent(holder.directory(), holder.disk());
             if (watching) {
                 store.watch(this::drop);
@@ -309,19 +321,26 @@ final class Catalog {
     }
 
     private Store storeOf(ExecutorId executor) {
-        if (!stores.containsKey(executor)) {
+        Store store = stores.get(executor);
+        if (store == null) {
             makeRoom();
+            store = newStore.apply(executor);
+            stores.put(executor, store);
+            unlisted.add(store);
         }
-        return stores.computeIfAbsent(executor, newStore);
+        if (store.directories.isEmpty()) {
+            bare.addAndMoveToLast(store);
+        }
+        return store;
     }
 
     /** A store leaves when its directories are deleted. One that has none, which any request can make, displaces only its like. */
     private void makeRoom() {
-        List<Store> bare = bareStores();
         if (bare.size() >= BARE_STORES_MAX) {
-            drop(bare.get(0));
+            drop(bare.first());
         } else if (stores.size() >= STORES_MAX) {
             Store oldest = stores.values().stream()
+                    .limit(OLDEST_STORES_MAX)
                     .filter(store -> store.outputs.size() == 0)
                     .findFirst()
                     .orElse(stores.values().iterator().next());
@@ -332,14 +351,10 @@ final class Catalog {
         }
     }
 
-    private List<Store> bareStores() {
-        return stores.values().stream()
-                .filter(store -> store.directories.isEmpty())
-                .toList();
-    }
-
     private void drop(Store store) {
         stores.remove(store.executor, store);
+        bare.remove(store);
+        unlisted.remove(store);
         store.close();
     }
 }

@@ -1,9 +1,13 @@
 package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.common.model.MapOutput;
-import java.util.Iterator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ShuffleProfile}s of all applications, in one bounded memory. Those that were used longest ago make room. */
@@ -17,6 +21,7 @@ final class Profiles {
     private record Key(Reducers application, int shuffle) {}
 
     private final Map<Key, ShuffleProfile> byUse = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Reducers, Set<Integer>> shufflesOf = new HashMap<>();
     private int partitions;
 
     @Nullable
@@ -27,15 +32,16 @@ final class Profiles {
     void add(Reducers application, int shuffle, MapOutput output) {
         byUse.computeIfAbsent(new Key(application, shuffle), key -> {
                     partitions += output.partitions() + OVERHEAD;
+                    shufflesOf
+                            .computeIfAbsent(application, first -> new HashSet<>())
+                            .add(shuffle);
                     return new ShuffleProfile(output.partitions());
                 })
                 .add(output);
-        Iterator<Map.Entry<Key, ShuffleProfile>> oldest = byUse.entrySet().iterator();
         while (partitions > PARTITIONS_MAX) {
-            Map.Entry<Key, ShuffleProfile> dropped = oldest.next();
-            partitions -= dropped.getValue().partitions() + OVERHEAD;
-            dropped.getKey().application.profileDropped(dropped.getKey().shuffle);
-            oldest.remove();
+            Key oldest = byUse.keySet().iterator().next();
+            drop(oldest);
+            oldest.application.profileDropped(oldest.shuffle);
         }
     }
 
@@ -43,17 +49,19 @@ final class Profiles {
     void remove(Reducers application, int shuffle) {
         ShuffleProfile profile = get(application, shuffle);
         if (profile != null && profile.removeOutput()) {
-            byUse.remove(new Key(application, shuffle));
-            partitions -= profile.partitions() + OVERHEAD;
+            drop(new Key(application, shuffle));
         }
     }
 
     /** For an application that has no files left, which its profiles would otherwise keep in memory. */
     void dropAllOf(Reducers application) {
-        byUse.entrySet().removeIf(entry -> {
-            boolean dropped = entry.getKey().application == application;
-            partitions -= dropped ? entry.getValue().partitions() + OVERHEAD : 0;
-            return dropped;
-        });
+        List.copyOf(shufflesOf.getOrDefault(application, Set.of()))
+                .forEach(shuffle -> drop(new Key(application, shuffle)));
+    }
+
+    private void drop(Key key) {
+        partitions -= Objects.requireNonNull(byUse.remove(key)).partitions() + OVERHEAD;
+        shufflesOf.computeIfPresent(
+                key.application, (same, own) -> own.remove(key.shuffle) && own.isEmpty() ? null : own);
     }
 }

@@ -57,7 +57,7 @@ class LongLivedApplicationTest implements Observer {
     void isNotDisplacedByExecutorsThatHaveNoDirectoryHere() {
         Store server = start("server");
         for (int other = 0; other < 17_000; other++) {
-            start("other-" + other).directories.clear();
+            start("other-" + other, List.of());
         }
         assertThat(server.isClosed()).isFalse();
         assertThat(applications.reducersOf("other-0")).isNotSameAs(stores.get(1).maps);
@@ -80,11 +80,12 @@ class LongLivedApplicationTest implements Observer {
     }
 
     private Store start(String application) {
+        return start(application, List.of(DISK.resolve("blockmgr-" + application)));
+    }
+
+    private Store start(String application, List<Path> directories) {
         catalog.listed(new Listing(
-                new ExecutorId(application, "0"),
-                List.of(DISK.resolve("blockmgr-" + application)),
-                BlockPaths.DEFAULT_SUBDIRECTORIES,
-                Optional.empty()));
+                new ExecutorId(application, "0"), directories, BlockPaths.DEFAULT_SUBDIRECTORIES, Optional.empty()));
         return stores.get(stores.size() - 1);
     }
 

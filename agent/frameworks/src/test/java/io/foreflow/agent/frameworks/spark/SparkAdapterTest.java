@@ -18,12 +18,15 @@ import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -39,6 +42,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +108,23 @@ class SparkAdapterTest implements Observer {
         logStart();
 
         assertThat(fetch(5)).isEmpty();
+    }
+
+    @Test
+    void aRegistrationCostsNoMoreOnAHostThatIsFullOfExecutors() throws Exception {
+        List<Long> nanos = new ArrayList<>();
+        for (int batch = 0; batch < 20; batch++) {
+            IntStream numbers = IntStream.range(1000 * batch, 1000 * batch + 1000);
+            nanos.add(loop.submit(() -> {
+                        long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                        numbers.forEach(number -> calls().accepted(Wire.register(
+                                new ExecutorId("app-" + number, "0"), List.of(root.resolve("d0/blockmgr-" + number)))));
+                        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before;
+                    })
+                    .get());
+        }
+
+        assertThat(Collections.min(nanos.subList(16, 20))).isLessThan(2 * Collections.max(nanos.subList(1, 3)));
     }
 
     @Test

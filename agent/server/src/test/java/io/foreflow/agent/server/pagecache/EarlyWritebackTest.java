@@ -23,7 +23,7 @@ class EarlyWritebackTest {
     @TempDir
     Path directory;
 
-    private final TaskFiles files = new TaskFiles();
+    private final TaskFiles files = new TaskFiles(1);
     private final Map<Path, Long> dirtyBytes = new HashMap<>();
     private final List<String> written = new ArrayList<>();
     private boolean isQueueFull;

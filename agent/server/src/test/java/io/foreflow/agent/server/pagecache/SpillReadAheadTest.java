@@ -22,7 +22,7 @@ class SpillReadAheadTest {
     private static final int PIECE_BYTES = 128 << 10;
     private static final int SPILL_BYTES = 33 * MIB;
 
-    private final TaskFiles files = new TaskFiles();
+    private final TaskFiles files = new TaskFiles(1);
     private final DiskPages pages = new DiskPages(0, new AtomicLong());
     private final AtomicLong readBytes = new AtomicLong();
     private final SpillReadAhead readAhead = new SpillReadAhead(files, () -> 128 * MIB, this::read);
