@@ -6,7 +6,7 @@
 |---|---|
 | Look for each answer's file on Spark's thread | It looks only after Spark's own `open` has failed |
 | Take the DataNode's dataset lock | [It takes none](bugs/held-read-opens-block-late.md) |
-| Copy all its calls for a new agent, under the lock that new streams need | It lists them under the lock, and encodes them afterwards |
+| Copy all its calls for a new agent, under the lock that new streams need | It lists them under the lock, and encodes a few at a time as the agent reads |
 | Start `mkfifo` in a pod | It still does, on its own thread, once for each agent. Java 8 has no other way without native code |
 
 **A hung disk still stops a server's thread once its requests go**, at the last limit or after the agent's death. Plain Spark stops at once. Nothing was built for it.

@@ -112,11 +112,6 @@ public final class Book {
         news.accept(agent);
     }
 
-    /** What is told to {@code next} must reach the agent after all that is told to {@code replay}. */
-    void replayTo(Events replay, Events next) {
-        meet(next).forEach(news -> news.accept(replay));
-    }
-
     /** Returns what must reach the agent before all that is told to {@code next}. New streams wait for this, so it copies no call. */
     synchronized Queue<Consumer<Events>> meet(Events next) {
         long nowNanos = clockNanos.getAsLong();
@@ -196,7 +191,11 @@ public final class Book {
         return numbers.incrementAndGet();
     }
 
-    public boolean spend(long bytes) {
+    /** One client cannot take all the room from the others. */
+    public boolean spend(long bytes, long clientsBytes) {
+        if (clientsBytes + bytes > budgetBytes / 4) {
+            return false;
+        }
         if (spentBytes.addAndGet(bytes) <= budgetBytes) {
             return true;
         }

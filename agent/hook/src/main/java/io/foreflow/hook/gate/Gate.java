@@ -409,9 +409,8 @@ public final class Gate {
         book.closed(this);
     }
 
-    /** One client cannot take all the room from the others. */
     private boolean spend(long bytes) {
-        if (spentBytes + bytes > book.budgetBytes / 4 || !book.spend(bytes)) {
+        if (!book.spend(bytes, spentBytes)) {
             book.complain(framework, "more is open or held than the hook has memory for");
             return false;
         }

@@ -8,6 +8,8 @@ import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.protocol.Outbox;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
+import java.util.Queue;
+import java.util.function.Consumer;
 
 /** The hook's dealings with one agent. An order that breaks the protocol throws, which ends them. */
 final class Session implements Orders {
@@ -17,9 +19,11 @@ final class Session implements Orders {
     private static final long ANSWER_NANOS = SECONDS.toNanos(1);
     private static final int DSCP_MAX = 63;
 
-    /** It is as large as the book, which is bounded. */
-    private final Outbox replay = new Outbox(Long.MAX_VALUE);
+    /** So many events are encoded at a time, since all of them would be a second copy of the book. */
+    private static final int REPLAY_BATCH = 32;
 
+    private final long pid;
+    private final Queue<Consumer<Events>> replay;
     private final Outbox outbox;
     private final Book book;
     private Lease lease = Lease.NONE;
@@ -32,14 +36,21 @@ final class Session implements Orders {
         heardNanos = book.clockNanos.getAsLong();
         answeredNanos = heardNanos;
         outbox = new Outbox(book.budgetBytes / 4);
-        Events first = new EventCodec(replay);
-        first.hello(Events.VERSION, pid);
-        book.replayTo(first, new EventCodec(outbox));
+        this.pid = pid;
+        replay = book.meet(new EventCodec(outbox));
     }
 
     /** Returns when the session has ended. */
     void writeTo(WritableByteChannel pipe) throws IOException, InterruptedException {
-        replay.flushTo(pipe);
+        Outbox batch = new Outbox(Long.MAX_VALUE);
+        Events first = new EventCodec(batch);
+        first.hello(Events.VERSION, pid);
+        while (!replay.isEmpty() && !outbox.isClosed()) {
+            replay.remove().accept(first);
+            if (replay.size() % REPLAY_BATCH == 0) {
+                batch.flushTo(pipe);
+            }
+        }
         outbox.drainTo(pipe);
     }
 
@@ -102,7 +113,6 @@ final class Session implements Orders {
 
     synchronized void end() {
         ended = true;
-        replay.close();
         outbox.close();
         book.agentLeft();
     }

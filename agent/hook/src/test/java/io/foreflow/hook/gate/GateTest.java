@@ -3,8 +3,10 @@ package io.foreflow.hook.gate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Orders;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -66,7 +68,7 @@ class GateTest {
                         }
                         return null;
                     });
-            book.replayTo(agent, agent);
+            book.meet(agent).forEach(news -> news.accept(agent));
             lease = new Lease(4000, Integer.MAX_VALUE);
             book.grant(lease);
             renew();
@@ -324,6 +326,18 @@ class GateTest {
             failed += run.heard.contains("stoodAside") ? 1 : 0;
         }
         assertThat(failed).isBetween(500, 2000);
+    }
+
+    @Test
+    void meetingAnAgentCopiesNoCall() {
+        rig.gate.opened(0, 1, new byte[200_000]);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        new Session(rig.book, 1).end();
+
+        long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+        new Session(rig.book, 1).end();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(100_000);
     }
 
     @Test

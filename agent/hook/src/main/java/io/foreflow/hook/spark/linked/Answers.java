@@ -32,6 +32,7 @@ final class Answers {
     private final long retriesNanos;
 
     private boolean wasScheduled;
+    private long spentBytes;
 
     Answers(Book book, TransportConf settings, Progress progress, Opening opening, Outlet outlet) {
         this.book = book;
@@ -54,9 +55,13 @@ final class Answers {
         // Spark closes connections beyond its limit on unsent answers, and only slow disks keep it below that. What an
         // agent has
         // read ahead, which outlasts the agent, therefore counts against the hook's budget while there is room.
-        if (hasLimit && wasScheduled && book.spend(HEAP_BYTES)) {
+        if (hasLimit && wasScheduled && book.spend(HEAP_BYTES, spentBytes)) {
+            spentBytes += HEAP_BYTES;
             Reply reply = new Reply(context, message, sparks, line, answer);
-            reply.written.addListener(unused -> book.refund(HEAP_BYTES));
+            reply.written.addListener(unused -> {
+                spentBytes -= HEAP_BYTES;
+                book.refund(HEAP_BYTES);
+            });
             outlet.add(reply);
             sparks.trySuccess();
         } else if (isScheduled || !outlet.isEmpty() || isUnfound(message)) {
