@@ -11,7 +11,7 @@ A reducer reserves the block's memory while it waits, as it does for a plain ser
 
 | Rejected on paper | Why |
 |---|---|
-| Chunked encoding, with a chunk's leading zeros as signs of life | It needs no disk, but changes every reply on the wire |
+| Chunked encoding, with a chunk's leading zeros as signs of life | It needs no disk, but changes every reply on the wire. Java's client also takes a chunk's size as an `int`, so blocks over 2 GB would have to be cut up |
 | Keeping back the end of the block before | A request's first map has none, and waits longest |
 | No sign of life | A job with a timeout under 170 s would fail |
 

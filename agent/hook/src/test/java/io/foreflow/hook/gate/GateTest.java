@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gate under a made-up clock, with a server that answers at once. */
 class GateTest {
@@ -366,6 +368,32 @@ class GateTest {
         rig.passMillis(20, true);
 
         assertThat(server.gone).isEqualTo(server.written);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its signs of life are read from that disk", withExceptions = AssertionError.class)
+    void aHeldMapGetsASignOfLifeWhileItsDiskStalls() {
+        assertThat(holdAMapForFiveSeconds(read -> {}).earlyBytes).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the only bytes that can follow a header are the block's",
+            withExceptions = AssertionError.class)
+    void aHeldMapsSignsOfLifeCostNoSeek() {
+        List<Runnable> reads = new ArrayList<>();
+
+        holdAMapForFiveSeconds(reads::add);
+
+        assertThat(reads).isEmpty();
+    }
+
+    private ToyShuffleHandler holdAMapForFiveSeconds(Executor disk) {
+        ToyShuffleHandler server = new ToyShuffleHandler(rig.book, rig, new Random(1));
+        server.reader = disk;
+        server.answer(1);
+        rig.passMillis(5000, true);
+        return server;
     }
 
     @Test

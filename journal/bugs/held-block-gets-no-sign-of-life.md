@@ -1,0 +1,9 @@
+# A held Hadoop fetch gets no sign of life while its disk stalls
+
+**Found by** a model that tested [the fix for broken connections](broken-hold-blames-every-map.md). During a stall of 30 s, 24 held fetches heard nothing, where 0.3.0 gave each a byte every 4 s. None failed at the default timeout. A plain server would be silent too.
+
+**Cause.** Since that fix, the signs of life are the block's first bytes, which come from that disk.
+
+**Fix.** None. That fix stays, since the bug before it failed jobs with default settings. Chunked encoding would mend both, and has not been built. It is a [known issue](../../docs/known-issues.md).
+
+**Test.** `GateTest.aHeldMapGetsASignOfLifeWhileItsDiskStalls`, which is expected to fail.
