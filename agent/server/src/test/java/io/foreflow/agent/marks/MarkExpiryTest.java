@@ -97,6 +97,10 @@ class MarkExpiryTest {
                 assertThat(server.inputReader().readLine()).isEqualTo("written");
 
                 shell("kill -%s %d".formatted(args[1], server.pid()));
+                if (args[1].equals("STOP")) {
+                    // The other threads run on until the one that takes the signal has had a core.
+                    shell("until grep -q '^State:.T' /proc/%d/status; do sleep 0.005; done".formatted(server.pid()));
+                }
                 Thread.sleep(200);
                 shell("nft add rule inet seen in %s dscp != 0 counter".formatted(args[0].contains(":") ? "ip6" : "ip"));
 

@@ -181,6 +181,7 @@ class ObservationTest {
             pass(1, 0, 0);
         }
 
+        assertThat(waited().fetchedBytes()).isGreaterThan(observation.summary().fetchedBytes() / 2);
         assertThat(waited().longest().diskWaitS()).isEqualTo(10);
         assertThat(waited().longest().inUseS()).isEqualTo(11);
     }
