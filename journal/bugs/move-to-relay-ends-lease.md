@@ -8,6 +8,8 @@
 
 **Fix.** The agent carries its session on through the relay, and reads the direct connection for one more second. The leader gives the session to the new connection if the same node has both. If a message is overtaken, or the leader is of 0.3.0, the session ends as before.
 
-**Cost.** Both connections must be on one shard. From 400 hosts they may not be, but there an agent goes straight only after its relays have failed it. Handing a session between threads seemed too great a risk for that.
+Both connections must be on one shard, and from 400 hosts there are several. So sockets from hosts that share relays go to one shard, by their addresses, and shards are balanced by racks. Passing a session's messages between threads was rejected: most agents start before their relays, so it would have become the usual way.
 
-**Test.** `RelayTest.anAgentKeepsItsLeaseAsItMovesToARelay`.
+**Cost.** The lease still lapses for a moment if a host dials from another address than its topology's, or if the leader has gained a shard between the two connections. No large cluster was timed with this: the benchmark's agents dial from one address.
+
+**Test.** `RelayTest.anAgentKeepsItsLeaseAsItMovesToARelay`, with one shard and with five, and `SeatingTest`.

@@ -8,13 +8,12 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Loops with hundreds of sockets each, where waking for every message would cost as much as handling it. They let a
@@ -24,13 +23,13 @@ public final class CrowdedLoops extends MultiThreadIoEventLoopGroup {
     private static final long GATHER_NANOS = 1_000_000;
 
     public final List<EventLoop> all = new ArrayList<>();
-    private final AtomicIntegerArray sockets;
+    private final Seating seating;
     private final IntSupplier inUse;
 
     /** {@code inUse} says how many get sockets. The others have no thread yet, and one alone gathers nothing. */
     public CrowdedLoops(String name, int loops, IntSupplier inUse) {
         super(loops, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
-        this.sockets = new AtomicIntegerArray(loops);
+        this.seating = new Seating(loops);
         this.inUse = inUse;
         forEach(loop -> all.add((EventLoop) loop));
     }
@@ -40,16 +39,20 @@ public final class CrowdedLoops extends MultiThreadIoEventLoopGroup {
         this(name, loops, () -> Integer.MAX_VALUE);
     }
 
+    /** From now on, sockets from IP addresses that have the same number here share a loop. Safe from any thread. */
+    public void keepTogether(Map<String, Integer> partyByAddress) {
+        seating.keepTogether(partyByAddress);
+    }
+
     /** Sockets cannot be moved, so a loop that has just come into use catches up by getting the new ones. */
     @Override
     public ChannelFuture register(Channel socket) {
-        int emptiest = IntStream.range(0, Math.min(all.size(), inUse.getAsInt()))
-                .boxed()
-                .min(Comparator.comparing(sockets::get))
-                .orElseThrow();
-        sockets.incrementAndGet(emptiest);
-        socket.closeFuture().addListener(closed -> sockets.decrementAndGet(emptiest));
-        return all.get(emptiest).register(socket);
+        String address = socket.remoteAddress() instanceof InetSocketAddress remote
+                ? remote.getAddress().getHostAddress()
+                : "";
+        Seating.Seat seat = seating.take(address, inUse.getAsInt());
+        socket.closeFuture().addListener(closed -> seating.leave(seat));
+        return all.get(seat.loop()).register(socket);
     }
 
     @Override

@@ -1,8 +1,11 @@
 package io.foreflow.protocol.relay;
 
 import io.foreflow.common.model.Topology;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -18,17 +21,36 @@ public final class RelayGroups {
 
     private RelayGroups() {}
 
+    /** By each serving host's address, a number that it shares with the hosts that have the same relays. */
+    public static Map<String, Integer> byAddress(Topology topology) {
+        Map<Integer, List<Integer>> racks = new HashMap<>();
+        Map<String, Integer> groups = new HashMap<>();
+        for (int number = 0; number < topology.hosts().size(); number++) {
+            Topology.Host host = topology.hosts().get(number);
+            List<Integer> rack = racks.computeIfAbsent(host.rack(), absent -> new ArrayList<>());
+            rack.add(number);
+            if (!host.retired()) {
+                groups.put(host.address(), rack.get(firstOfGroup(rack.size() - 1)));
+            }
+        }
+        return groups;
+    }
+
     /** The hosts whose relays this host's agent uses. None for a host that is alone in its rack. */
     public static List<Integer> relaysOf(Topology topology, int host) {
         int[] rack = IntStream.range(0, topology.hosts().size())
                 .filter(other -> topology.rackOf(other) == topology.rackOf(host))
                 .toArray();
-        int first = Arrays.binarySearch(rack, host) / HOSTS_MAX * HOSTS_MAX;
+        int first = firstOfGroup(Arrays.binarySearch(rack, host));
         List<Integer> relays = Arrays.stream(rack, first, Math.min(rack.length, first + HOSTS_MAX))
                 .filter(other -> !topology.hosts().get(other).retired())
                 .limit(RELAYS)
                 .boxed()
                 .toList();
         return relays.size() < RELAYS ? List.of() : relays;
+    }
+
+    private static int firstOfGroup(int placeInRack) {
+        return placeInRack / HOSTS_MAX * HOSTS_MAX;
     }
 }

@@ -9,6 +9,7 @@ import io.foreflow.common.tls.Handshakes;
 import io.foreflow.controller.core.Controller;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.protocol.relay.RelayGroups;
 import io.foreflow.protocol.relay.TrunkAcceptor;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,6 +69,8 @@ public final class ControllerServer implements AutoCloseable {
     /** Suits its threads and their pace to a cluster of this size. Safe from any thread. */
     public void prepareFor(Topology topology) {
         leaderLoop.gatherNanos = Controller.beatGapNanos(topology) / CYCLES_PER_BEAT_MAX;
+        // An agent's session can move to its relay only within one shard.
+        loops.keepTogether(RelayGroups.byAddress(topology));
         controller.growOnto(threadsFor(topology));
     }
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.foreflow.common.authority.Authority;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
@@ -40,6 +41,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -382,9 +384,16 @@ class RelayTest {
         patiently().until(() -> statusOf(client), status -> status.session().leased() && !status.relayed());
     }
 
-    @Test
+    /** With 1,000 hosts and over two cores, the leader has several shards. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 1000})
     @Tag("timed")
-    void anAgentKeepsItsLeaseAsItMovesToARelay() throws IOException {
+    void anAgentKeepsItsLeaseAsItMovesToARelay(int hosts) throws IOException {
+        Topology small = Fixtures.TOPOLOGY;
+        List<Topology.Host> all = new ArrayList<>(Topology.uniform(hosts / 2, 2, 2, small.nic(), small.uplink(), 4000)
+                .hosts());
+        all.set(0, new Topology.Host("h0", "127.0.0.1", 0));
+        server.prepareFor(new Topology(2, small.nic(), small.uplink(), 4000, all));
         AgentClient client = agent(0, new RecordedGuidance());
         patiently().until(() -> statusOf(client).session().leased());
 
