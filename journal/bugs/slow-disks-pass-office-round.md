@@ -6,8 +6,8 @@
 
 **Cause.** The watchdog excused disks from 80 ms, since it counted two syncs for a report. Under load a report first waits for the entries before it.
 
-**Fix.** It counts four syncs and the way there, so disks excuse lapsing leases from 32 ms. They do not if the planner is late, or if most agents say in their greetings that this leader's answers are slow.
+**Fix.** It counts four syncs and the way there, so disks excuse lapsing leases from 32 ms. They do not if the planner is late, or if [the leader is far from most agents](far-leader-excused-by-disks.md).
 
-**Cost.** Agents of 0.3.0 do not say that, so while syncs take 32 to 80 ms, a leader that is too far from them keeps office.
+**Cost.** None is known.
 
 **Test.** `SlowDisksTest`, and `UselessLeaderTest.neitherSlowDisksNorAFullLedgerExcuseADistantLeader`. A protocol simulation with syncs of 30 to 78 ms and 50 reports a second from one host did not show the bug.

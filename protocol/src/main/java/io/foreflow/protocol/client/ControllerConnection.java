@@ -111,10 +111,9 @@ final class ControllerConnection {
     void send(ToController message) {
         if (current != null) {
             if (message.hasHello()) {
-                current.unsent.add(current.roundTrips.probe(message, System.nanoTime()));
-            } else {
-                current.unsent.add(message.hasJoin() ? current.withMachine(message) : message);
+                current.roundTrips.probed(System.nanoTime());
             }
+            current.unsent.add(message.hasJoin() ? current.withMachine(message) : message);
         }
     }
 

@@ -1,11 +1,10 @@
 package io.foreflow.protocol.client;
 
 import io.foreflow.protocol.Protocol;
-import io.foreflow.wire.ToController;
 import java.util.OptionalLong;
 
 /** Times the probes of one connection, to tell whether it is too slow for a lease. */
-public final class RoundTrips {
+final class RoundTrips {
     /** With a longer round trip, a lease ends before its renewal comes. */
     static final long SLOW_NANOS = Protocol.LEASE_NANOS - Protocol.RENEWAL_NANOS;
 
@@ -13,20 +12,12 @@ public final class RoundTrips {
     private long answeredNanos;
     private int slowProbes;
 
-    /** Times a probe, which then tells the controller whether the earlier ones were slow. */
-    public ToController probe(ToController hello, long nowNanos) {
-        ToController.Builder told = hello.toBuilder();
-        told.getHelloBuilder().setAnsweredSlowly(areSlowLately(nowNanos));
-        probed(nowNanos);
-        return told.build();
-    }
-
     void probed(long nowNanos) {
         probedNanos = OptionalLong.of(probedNanos.orElse(nowNanos));
     }
 
     /** Returns how many probes in a row have been slow, or 0 if none was waiting. */
-    public int answered(long nowNanos) {
+    int answered(long nowNanos) {
         if (probedNanos.isEmpty()) {
             return 0;
         }

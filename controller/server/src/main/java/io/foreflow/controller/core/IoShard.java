@@ -155,7 +155,7 @@ public final class IoShard {
                 switches += !session.isAgent() && session.isLeased(nowNanos) ? 1 : 0;
             }
         }
-        beats.beat(subscribers, lateNanos);
+        beats.beat(subscribers, lateNanos, nowNanos);
         agentsLeased = agents;
         switchesLeased = switches;
     }

@@ -187,7 +187,7 @@ public final class Peer {
         }
         if (++greetings >= GREETINGS_THAT_PROVE_HEARING && node.role() == NodeId.Role.AGENT) {
             shard.watchdog.reached.mark(node.index(), nowNanos);
-            if (hello.getAnsweredSlowly()) {
+            if (session != null && session.subscriber.lags(hello.getHeldSequence(), nowNanos)) {
                 shard.watchdog.distant.mark(node.index(), nowNanos);
             }
         }

@@ -15,13 +15,14 @@ public final class Beats {
 
     /** An excerpt as all its receivers get it. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Shared(long sequence, ByteString encrypted, byte[] digest, boolean shortened) {}
+    record Shared(Subscriber.Sent sent, ByteString encrypted, byte[] digest, boolean shortened) {}
 
     private final Feed feed;
     private final long term;
     private final LongSupplier sequences;
     private final ExcerptCipher cipher;
     private long position;
+    private long beatNanos;
     private long shortenedNanos;
     private int beatsWithoutSnapshot;
 
@@ -34,7 +35,8 @@ public final class Beats {
     }
 
     /** The leases that it renews are shorter by {@code lateNanos}. */
-    public void beat(List<Subscriber> subscribers, long lateNanos) {
+    public void beat(List<Subscriber> subscribers, long lateNanos, long nowNanos) {
+        beatNanos = nowNanos;
         shortenedNanos = lateNanos;
         // First, so that the excerpts have a position which covers every acknowledgement.
         subscribers.forEach(Subscriber::takeAcknowledgements);
@@ -68,6 +70,7 @@ public final class Beats {
                 .setSequence(sequence)
                 .setShortenedNanos(shortenedNanos)
                 .build());
-        return new Shared(sequence, encrypted, cipher.digest(encrypted), shortenedNanos > 0);
+        return new Shared(
+                new Subscriber.Sent(sequence, beatNanos), encrypted, cipher.digest(encrypted), shortenedNanos > 0);
     }
 }

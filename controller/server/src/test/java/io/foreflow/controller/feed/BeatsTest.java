@@ -139,7 +139,7 @@ class BeatsTest {
     /** Returns the items of its first frame. */
     private List<Advice> beat() {
         sent.clear();
-        beats.beat(agents, 0);
+        beats.beat(agents, 0, 0);
         return sent.isEmpty()
                 ? List.of()
                 : new ExcerptCipher(feed.key()).decrypt(sent.get(0)).getItemsList();

@@ -4,7 +4,6 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.core.Peer;
 import io.foreflow.controller.core.PeerChannel;
 import io.foreflow.controller.intake.BadMessageException;
-import io.foreflow.protocol.client.RoundTrips;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import java.util.function.Consumer;
@@ -25,7 +24,6 @@ final class Line implements PeerChannel {
     private final Life.Strand shardThread;
     private final RelayMachine relay;
     private final Life relayLife;
-    private final RoundTrips roundTrips = new RoundTrips();
     /** By its relay. */
     Word lastFramePassedOn;
 
@@ -54,8 +52,7 @@ final class Line implements PeerChannel {
         shardThread.execute(() -> peer = server.controller.shards().get(number).accept(this, server.time.now()));
     }
 
-    void toController(ToController said) {
-        ToController message = said.hasHello() ? roundTrips.probe(said, client.time.now()) : said;
+    void toController(ToController message) {
         // The others share a packet with further messages, inside TLS.
         boolean besideTls = relay != null && !message.getSealedNonce().isEmpty() && message.getIndex() % 4 != 0;
         toServer(onward -> relay.up(this, message, onward), () -> {
@@ -145,9 +142,6 @@ final class Line implements PeerChannel {
     }
 
     private void arrive(Word word) {
-        if (word.message().hasStanding()) {
-            roundTrips.answered(client.time.now());
-        }
         client.arrived(this, server.id.index(), word.message(), word.tap(), word.sentNanos());
     }
 

@@ -190,7 +190,7 @@ class UselessLeaderTest {
     @Test
     void aDistantReplicaGivesWayAsSoonEachTimeThatItIsElected() {
         begin(3);
-        moveLeaderFarFromAgents();
+        moveLeaderFromAgents(200);
 
         for (int election = 0; election < 5; election++) {
             world.time.demand("another replica serves", 15 * SECOND, () -> world.allLeasedAfter(term));
@@ -202,13 +202,13 @@ class UselessLeaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void neitherSlowDisksNorAFullLedgerExcuseADistantLeader(boolean full) {
+    @CsvSource({"false, 200", "true, 200", "false, 140", "true, 140", "false, 900", "true, 900"})
+    void neitherSlowDisksNorAFullLedgerExcuseADistantLeader(boolean full, long delayMillis) {
         begin(3, full ? 1 : Long.MAX_VALUE);
         predictForAMinute();
         world.controllers.forEach(each -> each.disk.slownessNanos = full ? 0 : 40 * MS);
 
-        moveLeaderFarFromAgents();
+        moveLeaderFromAgents(delayMillis);
 
         world.time.demand("another replica leads", 15 * SECOND, () -> world.promises.latestTerm() > term);
     }
@@ -337,9 +337,15 @@ class UselessLeaderTest {
         world.time.demand("placement begins", SECOND, () -> isPlacing(term - 1));
     }
 
-    private void moveLeaderFarFromAgents() {
+    private void moveLeaderFromAgents(long delayMillis) {
         world.weather.cast(
-                new Spell((from, to) -> from instanceof AgentMachine && to == leader, 0, 0, 1, 200 * MS, 201 * MS),
+                new Spell(
+                        (from, to) -> from instanceof AgentMachine && to == leader,
+                        0,
+                        0,
+                        1,
+                        delayMillis * MS,
+                        (delayMillis + 1) * MS),
                 2 * TROUBLE_NANOS);
     }
 
