@@ -25,13 +25,12 @@ public record Problem(boolean serious, String text) {
     /** Half of Spark's default network timeout. */
     private static final double LONG_HOLD_SECONDS = 60;
 
-    private static final double SLOW_SHARE = 0.5;
-    private static final int DISKS_COMPARED_MIN = 3;
     private static final double UNEVEN_RATIO = 1.5;
     private static final double UNEVEN_BYTES_MIN = 10e9;
 
     /** The serious ones first. */
-    static List<Problem> findAll(List<AgentView> agents, PlanView plan, LinkFaults links, Instant now) {
+    static List<Problem> findAll(
+            List<AgentView> agents, PlanView plan, LinkFaults links, WeakDisks disks, Instant now) {
         List<Problem> found = new ArrayList<>();
         List<AgentView> connected = agents.stream().filter(AgentView::connected).toList();
         add(found, true, "Agents not connected", names(agents, agent -> !agent.connected()));
@@ -53,7 +52,7 @@ public record Problem(boolean serious, String text) {
                 false,
                 "Weak uplinks, as estimated from the switches' counters",
                 links.now(fault -> !fault.isDown(), Fault::toString));
-        add(found, false, "Busy disks measured at under half of the median disk's rate", slowDisks(connected));
+        add(found, false, "Busy disks measured at under half of the median disk's rate", disks.found());
         add(found, false, "Hosts that striping their disks would help more than Foreflow can", unevenHosts(connected));
         add(
                 found,
@@ -92,26 +91,6 @@ public record Problem(boolean serious, String text) {
         return agents.stream()
                 .filter(agent -> !property.apply(agent).isEmpty())
                 .collect(groupingBy(property, TreeMap::new, counting()));
-    }
-
-    private static List<String> slowDisks(List<AgentView> agents) {
-        long[] rates = agents.stream()
-                .flatMap(agent -> agent.disks().stream())
-                .mapToLong(AgentView.Disk::bytesPerSecond)
-                .filter(rate -> rate > 0)
-                .sorted()
-                .toArray();
-        List<String> slow = new ArrayList<>();
-        for (AgentView agent : rates.length < DISKS_COMPARED_MIN ? List.<AgentView>of() : agents) {
-            for (int disk = 0; disk < agent.disks().size(); disk++) {
-                double share = (double) agent.disks().get(disk).bytesPerSecond() / (double) rates[rates.length / 2];
-                // An idle disk's figure may rest on a few small reads.
-                if (share > 0 && share < SLOW_SHARE && agent.disks().get(disk).fetches() > 0) {
-                    slow.add(agent.name() + "/disk" + disk + " at " + Words.percent(share));
-                }
-            }
-        }
-        return slow;
     }
 
     /** A host is done when its busiest disk is, and no schedule moves bytes from one disk to another. */

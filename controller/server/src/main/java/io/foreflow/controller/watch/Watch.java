@@ -34,6 +34,7 @@ public final class Watch implements AutoCloseable {
     private final ScheduledExecutorService thread = Chores.thread("watch");
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
     private final LinkFaults links = new LinkFaults();
+    private final WeakDisks disks = new WeakDisks();
     private final SteadyClock clock = new SteadyClock();
     private final Stories stories;
     private final Foresight foresight;
@@ -109,7 +110,7 @@ public final class Watch implements AutoCloseable {
         List<AgentView> agents = agents(plan);
         Instant now = Instant.now();
         return Overview.of(
-                Problem.findAll(agents, plan, links, now),
+                Problem.findAll(agents, plan, links, disks, now),
                 agents,
                 plan,
                 stories.size(),
@@ -159,6 +160,7 @@ public final class Watch implements AutoCloseable {
         latest = view;
         view.ifPresent(plan -> {
             links.take(plan, nowMillis);
+            disks.look(agents(plan));
             stories.take(plan, nowMillis);
             BitSet connected = new BitSet();
             topology.serving().forEach(connected::set);
