@@ -14,7 +14,7 @@ jobs = [job["name"] for job in json.loads((out / "report.json").read_text())["ru
 
 served_us = {}
 for event in events:
-    if event["event"] == "served":
+    if event["event"] == "served" and "warm-up" not in event["shuffle"]:
         # A replayed job's shuffle is named after app-replay-NNNN.
         reducer = (jobs[int(event["shuffle"].split("-")[2][:4])], event["first_partition"])
         served_us[reducer] = max(served_us.get(reducer, 0), event["at_us"])

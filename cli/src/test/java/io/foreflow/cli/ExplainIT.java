@@ -57,7 +57,7 @@ class ExplainIT {
             Measured managed = measured(cluster, slow, "0");
             Waits waits = managed.waits();
             assertThat(explain(cluster, "slow", slow))
-                    .contains("the longest for blocks on h1/disk0 (", "Foreflow scheduled");
+                    .contains("the longest for blocks on rack1-host0/disk0 (", "Foreflow scheduled");
             assertThat(managed.traffic()).isEqualTo(new Traffic(slow.remoteBytes(), 0, 0, 0, 0));
             assertThat(slow.fetchWaitS()).isGreaterThan(UNSEEN_SECONDS);
             assertThat(waits.totalS())

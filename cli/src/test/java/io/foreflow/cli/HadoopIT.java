@@ -25,7 +25,7 @@ class HadoopIT {
             """;
     private static final String SHUFFLE_LOG = "syslog.shuffle";
     private static final Pattern FETCH_FROM_HOST_1 =
-            Pattern.compile("(?m)^(\\S+ \\S+) .* h1:\\d+ freed by \\S+ in (\\d+)ms");
+            Pattern.compile("(?m)^(\\S+ \\S+) .* rack1-host0:\\d+ freed by \\S+ in (\\d+)ms");
 
     private FrameworkLab lab;
 
@@ -160,7 +160,7 @@ class HadoopIT {
                             "own",
                             "1",
                             "5000000",
-                            "h0,h1",
+                            "rack0-host0,rack1-host0",
                             "0.3,0.7",
                             lab.directory().resolve("sorted").toString(),
                             result.toString())

@@ -109,7 +109,7 @@ class UpIT {
                 .ignoreExceptions()
                 .until(
                         () -> {
-                            try (Stream<Path> files = Files.walk(sandbox.resolve("h0"))) {
+                            try (Stream<Path> files = Files.walk(sandbox.resolve("rack0-host0"))) {
                                 return files.filter(file -> file.toString().endsWith(".index"))
                                         .findAny()
                                         .orElseThrow();
@@ -145,7 +145,9 @@ class UpIT {
                 "bytes",
                 bytes,
                 "map_hosts",
-                List.of("h0", "h1", "h2", "h0", "h1", "h2"),
+                Stream.of(0, 1, 2, 0, 1, 2)
+                        .map(rack -> "rack" + rack + "-host0")
+                        .toList(),
                 "shares",
                 List.of(0.1, 0.2, 0.3, 0.4));
         Path batch = Files.write(

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * process's classes and opens the connections. Its blocks are small, so it adds nothing to the figures of large ones.
  */
 public record Script(Scenario scenario, List<Job> jobs) {
+    private static final String WARM_UP = "(warm-up)";
     private static final int WARM_UP_MAPS_MIN = 48;
     private static final long WARM_UP_BLOCK_BYTES = 32_000;
 
@@ -21,8 +22,8 @@ public record Script(Scenario scenario, List<Job> jobs) {
         int hosts = scenario.cluster().hosts();
         int maps = Math.max(WARM_UP_MAPS_MIN, 4 * hosts);
         JobSpec warmUp = SettingsFile.parse(
-                "{name: (warm-up), maps: %s, reducers: %s, shuffle: %sB, map_time: 100ms, reduce_time: 10ms}"
-                        .formatted(maps, 2 * hosts, WARM_UP_BLOCK_BYTES * maps * 2 * hosts),
+                "{name: %s, maps: %s, reducers: %s, shuffle: %sB, map_time: 100ms, reduce_time: 10ms}"
+                        .formatted(WARM_UP, maps, 2 * hosts, WARM_UP_BLOCK_BYTES * maps * 2 * hosts),
                 JobSpec.class);
         Scenario extended = new Scenario(
                 scenario.name(),
@@ -38,6 +39,10 @@ public record Script(Scenario scenario, List<Job> jobs) {
 
     /** Each job is an application of its own, with one shuffle. */
     public static String application(Job job) {
+        if (job.name().equals(WARM_UP)) {
+            // No job list names it, so its id is all that the live page can show.
+            return "app-warm-up";
+        }
         // Every fetch asks, and a formatter costs a sixth of a small one.
         String number = Integer.toString(job.index());
         return "app-replay-" + "0".repeat(Math.max(0, 4 - number.length())) + number;

@@ -65,6 +65,10 @@ public record Cluster(
         return racks * hostsPerRack;
     }
 
+    public String nameOf(int host) {
+        return "rack" + rackOf(host) + "/host" + host % hostsPerRack;
+    }
+
     public int rackOf(int host) {
         return host / hostsPerRack;
     }

@@ -92,22 +92,18 @@ public final class JobLoad {
         for (int host = 0; host < cluster.hosts(); host++) {
             double allDisks = 0;
             for (int disk = 0; disk < cluster.disksPerHost(); disk++, resource++) {
-                floors.add(new Floor(Kind.DISK, nameOf(cluster, host) + "/disk" + disk, seconds.get(resource)));
+                floors.add(new Floor(Kind.DISK, cluster.nameOf(host) + "/disk" + disk, seconds.get(resource)));
                 allDisks += seconds.get(resource);
             }
-            floors.add(new Floor(Kind.HOST_DISKS, nameOf(cluster, host), allDisks / cluster.disksPerHost()));
+            floors.add(new Floor(Kind.HOST_DISKS, cluster.nameOf(host), allDisks / cluster.disksPerHost()));
         }
         for (int way = 0; way < 2 * cluster.hosts(); way++, resource++) {
-            floors.add(new Floor(Kind.HOST_LINK, nameOf(cluster, way / 2), seconds.get(resource)));
+            floors.add(new Floor(Kind.HOST_LINK, cluster.nameOf(way / 2), seconds.get(resource)));
         }
         for (int way = 0; way < 2 * cluster.racks(); way++, resource++) {
             floors.add(new Floor(Kind.RACK_LINKS, "rack" + way / 2, seconds.get(resource)));
         }
         return floors;
-    }
-
-    private static String nameOf(Cluster cluster, int host) {
-        return "rack" + cluster.rackOf(host) + "/host" + host % cluster.hostsPerRack();
     }
 
     private int diskOf(int map) {

@@ -125,8 +125,9 @@ public final class HostLayout {
         return scenario.cluster().hosts();
     }
 
+    /** As events and reports name it, but with a hyphen, since it is a host name. */
     public String name(int host) {
-        return "h" + host;
+        return scenario.cluster().nameOf(host).replace('/', '-');
     }
 
     /** The host's own address, on which its servers listen. */
