@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under a steady load, with counters that are 0.1 to 5 s old and refreshed port by port, paths and weights settle and stay. */
 class SteadyLoadTest {
@@ -85,6 +86,14 @@ class SteadyLoadTest {
         SteadyFabric fabric = withWeakLink(seed, 0.6, 0.8, 0.015, 0.035);
 
         assertThat(settle(fabric)).as("%s", fabric).matches(Period::isStill);
+    }
+
+    /** In seed 45 the link is first full after 132 s. In seed 71 its estimate is refined after 148. */
+    @Test
+    @ExpectedToFail(value = "a link shows its capacity only while it is full", withExceptions = AssertionError.class)
+    void aWeakLinkThatIsSeldomFullSettlesAsSoon() {
+        assertThat(IntStream.of(45, 70, 71)).allMatch(seed -> settle(withWeakLink(seed, 0.3, 0.6, 0.015, 0.03))
+                .isStill());
     }
 
     @ParameterizedTest

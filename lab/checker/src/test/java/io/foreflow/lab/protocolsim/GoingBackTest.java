@@ -12,10 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * More disks are lost than the vote floor covers, so the cluster forgets terms and transfers. Agents and switches run on,
@@ -79,6 +82,25 @@ class GoingBackTest {
         assertThat(violations).noneMatch(violation -> violation.getMessage().matches(".* accepts .* after .*"));
         world.time.demand("agents confirm the ledger", SECOND, () -> world.leaderSays(Completeness.COMPLETE));
         assertThat(violations).noneMatch(violation -> violation.promise == Promise.COMPLETENESS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the absent agent still knows of it", withExceptions = AssertionFailedError.class)
+    void anAcknowledgedTransferOutlastsTheDisksWhileItsAgentIsAway() {
+        start(0, Sabotage.NONE);
+        AgentMachine holder = world.agents.get(0);
+        world.jobs.leaveWaiting(holder);
+        world.time.runFor(SECOND);
+        world.time.demand(
+                "it is in the ledger",
+                SECOND,
+                () -> world.leader().orElseThrow().controller.ledger().size() == 1);
+        holder.life.pause(10 * SECOND);
+
+        strike(Loss.ALL_EMPTIED);
+        world.time.runFor(5 * SECOND);
+
+        assertThat(world.leader().orElseThrow().controller.ledger().size()).isEqualTo(1);
     }
 
     /** The directories that come back have committed what the cluster has since forgotten, and written over. */
