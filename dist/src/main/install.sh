@@ -33,9 +33,9 @@ run_as() (
     if [ "$(id -u "$who")" = 0 ]; then "$@"; else runuser -u "$who" -- "$@"; fi
 )
 
-# A key of the agent's settings whose value is a path.
+# One of the agent's paths, as its check printed them.
 setting() {
-    sed -n "s/^$1: *[\"']\{0,1\}\([^\"'#]*[^\"'#[:space:]]\).*/\1/p" "$agent/agent.yaml"
+    printf '%s\n' "$paths" | sed -n "s/^$1: //p"
 }
 
 require_java_for() {
@@ -66,7 +66,7 @@ is_public() {
 put_settings() {
     folder=$1 settings=$2 owner=$3
     shift 3
-    { printf '%s\n' "$@"; sed -E 's/(^|\s)#.*//' "$folder/$settings" | tr -s " \t\r,{}[]\"'" '\n'; } | sort -u | while read -r word; do
+    { printf '%s\n' "$@"; tr -d '\0' <"$folder/$settings" | sed -E 's/(^|\s)#.*//' | tr -s " \t\r,{}[]\"'" '\n'; } | sort -u | while read -r word; do
         case $word in /* | *..*) continue ;; esac
         [ -f "$folder/$word" ] || continue
         if is_public "$folder/$word"; then put "$folder" "$word" -m 644; else put "$folder" "$word" -m 600 -o "$owner"; fi
@@ -242,7 +242,7 @@ if [ -n "$controller" ]; then
     require_java_for foreflow
 fi
 if [ -n "$agent" ]; then
-    "$release/foreflow" agent --check --config "$agent/agent.yaml"
+    paths=$("$release/foreflow" agent --print framework_conf,hook,state --check --config "$agent/agent.yaml")
     conf=$(setting framework_conf)
     meeting=$(setting hook)
     meeting=${meeting:-/run/foreflow}

@@ -2,6 +2,7 @@ package io.foreflow.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -11,12 +12,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the archive's {@code install} on one host, where something goes wrong. */
 class InstallFaultsIT {
-    /** The archive's sums must be right. Then its nodes give way to a command that does nothing. */
+    /** The archive's sums must be right. Then its nodes give way to a command that only prints the settings. */
     private static final String RELEASE = """
             mkdir foreflow-test; cd foreflow-test; tar xzf '%s' --strip-components=1
             grep -q controller/jvm.options SHA256SUMS; sha256sum --check --quiet SHA256SUMS; [ $(grep -c 'lib/.*jar' SHA256SUMS) = $(ls lib/*.jar | wc -l) ]
             ls | grep -Evx 'install|agent|systemd|SHA256SUMS' | xargs rm -r
-            printf '#!/bin/sh\\n' >foreflow; chmod +x foreflow; sha256sum foreflow agent/* systemd/* >SHA256SUMS
+            printf '#!/bin/sh\\n[ "$2" != --print ] || cat "$6"\\n' >foreflow; chmod +x foreflow; sha256sum foreflow agent/* systemd/* >SHA256SUMS
             cd ..; . "$RIGS/one-host.sh"
             """;
 
@@ -98,6 +99,46 @@ class InstallFaultsIT {
     }
 
     @Test
+    void itReadsTheSettingsAsTheAgentDoesHoweverTheyWereSaved() throws Exception {
+        String yaml =
+                "hook: /run/other # für alle\nframework_conf: /opt/conf\ncontrollers: [7600]\nstate: /opt/state\njoin: {token: own.pem}\n";
+        String ofWindows = "\uFEFF" + yaml.replace("\n", "\r\n");
+        Files.write(work.resolve("1.form"), ofWindows.getBytes(StandardCharsets.UTF_8));
+        Files.write(work.resolve("2.form"), ofWindows.getBytes(StandardCharsets.UTF_16LE));
+        Files.writeString(work.resolve("3.form"), yaml.indent(2));
+        Files.writeString(
+                work.resolve("4.form"), "{" + yaml.strip().replace("\n", "\n, ").replace("hook:", "\"hook\" :") + "}");
+
+        assertThat(onHost("""
+                        mkdir real; tar xzf '%s' -C real --strip-components=1
+                        sed -i "s|cat .*|$PWD/real/foreflow \\"\\$@\\"|" foreflow-test/foreflow
+                        (cd foreflow-test; sha256sum foreflow agent/* systemd/* >SHA256SUMS); touch agent/own.pem
+                        for form in *.form; do
+                          fresh_host; mkdir /opt/disk; cp $form agent/agent.yaml; foreflow-test/install --user foreflow agent
+                          grep -q jar=/run/other /opt/conf/spark-env.sh; test -e /etc/foreflow/own.pem; echo $form is read
+                        done
+                        """.formatted(archive()))).endsWith("4.form is read\n");
+    }
+
+    @Test
+    void underAStrictUmaskOnlyTheSecretsAreClosedToOthers() throws Exception {
+        assertThat(onHost("""
+                        chmod -R go= foreflow-test agent controller; (umask 077; put_in)
+                        echo closed: $(find /opt /etc/foreflow /etc/systemd ! -perm -o=r ! -name authority.pem)
+                        """)).endsWith("closed: /etc/foreflow/authority.key\n");
+    }
+
+    @Test
+    void onAFullDiskTheWorkersScriptStaysWholeAndASecondRunFinishes() throws Exception {
+        assertThat(onHost("""
+                        cp /opt/conf/spark-env.sh whole; mount -t tmpfs -o size=1m none /opt/conf; cp whole /opt/conf/spark-env.sh
+                        cat /dev/zero >/opt/conf/filler || true
+                        put_in || echo it failed; cmp whole /opt/conf/spark-env.sh
+                        rm /opt/conf/filler; put_in; starts SPARK_WORKER_OPTS
+                        """)).contains("it failed").endsWith("hooked\n");
+    }
+
+    @Test
     void itCopiesWhatTheSettingsNameAndKeepsKeysPrivate() throws Exception {
         assertThat(onHost("""
                         echo 'join: {site: {authority: ca.pem, key: "tls/host.key"}} # not stray' >>agent/agent.yaml
@@ -155,7 +196,7 @@ class InstallFaultsIT {
     @Test
     void anOlderReleasesFolderDoesNotUndoAnUpgrade() throws Exception {
         assertThat(onHost("""
-                        version() { (cd foreflow-test; printf '#!/bin/sh\\necho foreflow %s\\n' $1 >foreflow; sha256sum foreflow agent/* systemd/* >SHA256SUMS); }
+                        version() { (cd foreflow-test; sed -i /^echo/d foreflow; echo "echo foreflow $1" >>foreflow; sha256sum foreflow agent/* systemd/* >SHA256SUMS); }
                         version 1.9.0; put_in; version 1.10.0; put_in; version 1.9.0
                         put_in || /opt/foreflow/foreflow
                         """)).contains("newer than this").endsWith("\nforeflow 1.10.0\n");
@@ -170,11 +211,14 @@ class InstallFaultsIT {
                         """)).endsWith("hooked\nhooked\n");
     }
 
+    private static Path archive() {
+        return Path.of("target", System.getProperty("release") + ".tar.gz").toAbsolutePath();
+    }
+
     private String onHost(String script) throws Exception {
         Namespaces namespaces = new Namespaces(work);
         namespaces.assumeAvailable();
-        Path archive = Path.of("target", System.getProperty("release") + ".tar.gz");
-        int status = namespaces.run(RELEASE.formatted(archive.toAbsolutePath()) + script);
+        int status = namespaces.run(RELEASE.formatted(archive()) + script);
         String said = Files.readString(work.resolve("rig.log"));
         assertThat(status).as(said).isZero();
         return said;

@@ -18,6 +18,7 @@ import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
 import org.snakeyaml.engine.v2.parser.ParserImpl;
 import org.snakeyaml.engine.v2.scanner.StreamReader;
 
@@ -120,6 +121,13 @@ public final class SettingsFile<T extends Record> {
 
     public T value() {
         return value;
+    }
+
+    /** A top-level key's value as it is written, so a relative path stays relative. */
+    public Optional<String> written(String key) {
+        return child(root, key)
+                .filter(node -> node instanceof ScalarNode && !node.getTag().equals(Tag.NULL))
+                .map(node -> ((ScalarNode) node).getValue());
     }
 
     /**

@@ -39,7 +39,8 @@ public record Pem(Path file, String text) {
 
     /** Refuses half a copy, which could lack an authority or the list of those that are shut out. */
     public static Pem read(Path file) throws IOException {
-        String text = textOf(file);
+        // PEM is ASCII, to which UTF-16 only adds zeros.
+        String text = textOf(file).replace("\0", "");
         String outsideBlocks = BLOCK.matcher(text).replaceAll("");
         if (outsideBlocks.contains("-----BEGIN")
                 || outsideBlocks.matches("(?s)(.*\\n)?-{1,5}(B|BE|BEG|BEGI)?")

@@ -43,7 +43,7 @@ public final class MockAgent implements AutoCloseable {
     private volatile boolean renewing = true;
     private volatile boolean holding = true;
 
-    MockAgent(Path directory, Duration quiet, Duration limit) throws IOException {
+    public MockAgent(Path directory, Duration quiet, Duration limit) throws IOException {
         HookDoor.Loop polling = new HookDoor.Loop() {
             @Override
             public void execute(Runnable task) {
