@@ -495,6 +495,9 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A held table read failed where a plain one did not](held-read-opens-block-late.md)
 - [A short table read took two operations](short-table-read-takes-two-operations.md)
 - [Stopped clients cost the server processor time](stopped-clients-cost-server-time.md)
+- [A failed disk failed a healthy disk's fetches](failed-disk-fails-healthy-fetches.md)
+- [A held Hadoop fetch gets no sign of life while its disk stalls](held-block-gets-no-sign-of-life.md)
+- [Hadoop's signs of life make the disk seek](signs-of-life-make-disk-seek.md)
 
 ### The disk scheduler
 
@@ -515,6 +518,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Fetches waited at idle disks while the agent read what was cached](many-applications-wait-at-idle-disks.md)
 - [Fetches were held for over a minute at disks with little work](stopped-readers-held-past-the-minute.md)
 - [On Btrfs and ZFS, reading ahead starved other readers](uncounted-disks-starve-other-readers.md)
+- [A tenant with one large job got more than its share](lumps-cost-a-tenant-less.md)
 
 ### Finding and following fetches
 
@@ -535,6 +539,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Unmanaged fetches waited for the agent's search](unmanaged-fetches-wait-for-search.md)
 - [One client's unused streams stopped another application's help](unused-streams-stop-others-help.md)
 - [A deleted pod's address stayed for ten minutes](deleted-pod-keeps-its-address.md)
+- [Very many executors stalled the agent](many-executors-stall-agent.md)
+- [Ten large applications left none of a shared bound](ten-applications-take-all-outputs.md)
 
 ### Steering
 
