@@ -8,7 +8,7 @@
 
 **Fix.** Each such directory has an order of its own, and the agent stays away for 0.25 s after each second of runs.
 
-Finding the devices underneath was rejected. It needs code for each file system, and a pool's counters do not match its files' bytes. One order for all such directories would let a hung disk stop the others.
+On real Btrfs, 128 cached partitions beside a shuffle then took 14.6 s, against 45.3 with 0.3.0 and 23 to 24 with plain Spark. Btrfs has since got [pauses that go by its devices](btrfs-pauses-lose-to-plain.md). One order for all such directories would let a hung disk stop the others.
 
 **Cost.** A fifth of such a disk while the agent keeps it busy, even if nobody else reads it.
 

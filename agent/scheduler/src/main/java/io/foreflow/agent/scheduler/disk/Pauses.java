@@ -13,7 +13,7 @@ public final class Pauses {
     /** What Linux tells of a device, for all programs together. */
     public interface Watch {
 
-        /** If not, as on Btrfs and ZFS, other readers cannot be seen. */
+        /** If not, as on ZFS, other readers cannot be seen. */
         default boolean isCounted() {
             return true;
         }

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The agent keeps a second's runs wanted of a disk of 50 MB/s, which serves its reads in order. */
 class PausesTest implements Pauses.Watch {
@@ -78,6 +79,13 @@ class PausesTest implements Pauses.Watch {
         pass(20);
 
         assertThat(readBytes - ownBytes).isBetween(170 * MB, 230 * MB);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the agent cannot see that nobody else reads it", withExceptions = AssertionError.class)
+    void suchADiskKeepsItsRateIfNobodyElseReadsIt() {
+        isCounted = false;
+        aDiskThatNobodyElseReadsKeepsItsRate();
     }
 
     @Test

@@ -1,11 +1,15 @@
 package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.frameworks.files.BlockDevice;
+import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.measure.DeviceCounts;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,18 +18,42 @@ import org.jspecify.annotations.Nullable;
  * @param pieceBytes the longest read that it always takes as one request. One {@code WILLNEED} silently stops at {@code
  *     max_sectors_kb}, and one that needs more than {@code max_segments} scattered pages costs a second request.
  * @param stat where Linux counts its traffic
+ * @param watched the {@code stat} of each device that shows its readers. Those of a pool say little of the files' own bytes
  */
-record Device(long pieceBytes, @Nullable Path stat) {
+record Device(long pieceBytes, @Nullable Path stat, List<Path> watched) {
     /** Btrfs, tmpfs and overlays have no device of their own. {@code WILLNEED} gives Linux's default read-ahead on any. */
-    static final Device UNKNOWN = new Device(128 << 10, null);
+    static final Device UNKNOWN = new Device(128 << 10, null, List.of());
 
     /** It may wait for the file's disk. */
     static Device under(Path file) {
         try {
-            return describedAt(new BlockDevice(file).description());
+            Path description = new BlockDevice(file).description();
+            return Files.exists(description)
+                    ? describedAt(description)
+                    : poolOf(Path.of(Files.getFileStore(file).name()), Path.of("/sys/fs/btrfs"));
         } catch (IOException e) {
             return UNKNOWN;
         }
+    }
+
+    /** The Btrfs that was mounted from this device, among those that Linux describes there. */
+    static Device poolOf(Path source, Path pools) throws IOException {
+        String name = String.valueOf(Deployment.real(source).orElse(source).getFileName());
+        try (DirectoryStream<Path> all = Files.newDirectoryStream(pools)) {
+            for (Path pool : all) {
+                if (Files.exists(pool.resolve("devices").resolve(name))) {
+                    try (Stream<Path> members = Files.list(pool.resolve("devices"))) {
+                        return new Device(
+                                UNKNOWN.pieceBytes,
+                                null,
+                                members.map(member -> member.resolve("stat"))
+                                        .sorted()
+                                        .toList());
+                    }
+                }
+            }
+        }
+        return UNKNOWN;
     }
 
     /** Empty unless Linux says that the device with this {@code st_dev} rotates. This never waits for a disk. */
@@ -46,36 +74,35 @@ record Device(long pieceBytes, @Nullable Path stat) {
         long bytes = Math.min(
                 number(queue.resolve("max_sectors_kb")) << 10,
                 number(queue.resolve("max_segments")) * Kernel.PAGE_BYTES);
-        return new Device(
-                Math.max(Kernel.PAGE_BYTES, bytes & -Kernel.PAGE_BYTES),
-                queue.toRealPath().resolveSibling("stat"));
+        Path stat = queue.toRealPath().resolveSibling("stat");
+        return new Device(Math.max(Kernel.PAGE_BYTES, bytes & -Kernel.PAGE_BYTES), stat, List.of(stat));
     }
 
     /** How much it has ever read and written, or 0 if that is not known. This never waits for the disk. */
     long movedBytes() {
-        return read("stat")
+        return read(stat)
                 .map(DeviceCounts::parse)
                 .map(counts -> counts.readBytes() + counts.writtenBytes())
                 .orElse(0L);
     }
 
     long readBytes() {
-        return read("stat")
-                .map(DeviceCounts::parse)
-                .map(DeviceCounts::readBytes)
-                .orElse(0L);
+        return watched.stream()
+                .flatMap(one -> read(one).stream())
+                .mapToLong(counts -> DeviceCounts.parse(counts).readBytes())
+                .sum();
     }
 
     /** Whether it has a read of any program's in flight. */
     boolean isReading() {
-        return read("inflight")
-                .filter(readsAndWrites -> !readsAndWrites.strip().startsWith("0"))
-                .isPresent();
+        return watched.stream()
+                .flatMap(one -> read(one.resolveSibling("inflight")).stream())
+                .anyMatch(readsAndWrites -> !readsAndWrites.strip().startsWith("0"));
     }
 
-    private Optional<String> read(String counter) {
+    private static Optional<String> read(@Nullable Path counters) {
         try {
-            return stat == null ? Optional.empty() : Optional.of(Files.readString(stat.resolveSibling(counter)));
+            return counters == null ? Optional.empty() : Optional.of(Files.readString(counters));
         } catch (IOException unplugged) {
             return Optional.empty();
         }

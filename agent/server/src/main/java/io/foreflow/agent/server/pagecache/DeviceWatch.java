@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
 record DeviceWatch(Device device, Timers timers) implements Pauses.Watch {
     @Override
     public boolean isCounted() {
-        return device.stat() != null;
+        return !device.watched().isEmpty();
     }
 
     @Override

@@ -1,0 +1,29 @@
+package io.foreflow.agent.server.pagecache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeviceTest {
+    @Test
+    void theReadersOfABtrfsAreSeenOnAllOfItsDevices(@TempDir Path pools) throws IOException {
+        describe(pools.resolve("own/devices/test1"), 0);
+        describe(pools.resolve("own/devices/test2"), 1);
+        describe(pools.resolve("other/devices/test3"), 0);
+
+        Device pool = Device.poolOf(Path.of("/dev/test1"), pools);
+
+        assertThat(pool.readBytes()).isEqualTo(2 * 8 * 512);
+        assertThat(pool.isReading()).isTrue();
+        assertThat(Device.poolOf(Path.of("tank/spark"), pools)).isEqualTo(Device.UNKNOWN);
+    }
+
+    private static void describe(Path device, int readsInFlight) throws IOException {
+        Files.writeString(Files.createDirectories(device).resolve("stat"), "1 0 8 0 0 0 0 0 0 0 0 0 0 0 0 0 0");
+        Files.writeString(device.resolve("inflight"), readsInFlight + " 0");
+    }
+}
