@@ -180,14 +180,25 @@ class FetchesIT extends OnHost {
             value = "every hold has a limit, and the server then reads on the connection's thread",
             withExceptions = TimeoutException.class)
     void aRequestForAHungDiskThatGoesAtTheLimitDelaysNoOtherDisksFetch() throws Exception {
+        expectHealthyFetchBesideHungOne(Duration.ofMillis(100), true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a lapse lets every held request go", withExceptions = TimeoutException.class)
+    void norDoesOneThatGoesWhenTheLeaseLapses() throws Exception {
+        expectHealthyFetchBesideHungOne(Duration.ofMinutes(1), false);
+    }
+
+    private void expectHealthyFetchBesideHungOne(Duration limit, boolean keepsRenewing) throws Exception {
         Shuffle hung = host.start(Line.SPARK_4).shuffle(0, 1, 1, 1000);
         Shuffle healthy = host.shuffle(1, 1, 1, 1000);
         hang(hung);
-        MockAgent agent = host.agent(Duration.ofSeconds(4), Duration.ofMillis(100));
+        MockAgent agent = host.agent(Duration.ofSeconds(4), limit);
         Reducer reducer = host.reducer();
 
         hung.fetch(reducer, 0);
         agent.awaitHeard("asked", 1);
+        agent.renewing(keepsRenewing);
 
         assertThat(healthy.fetch(reducer, 0).blocks().get(0).get(2, SECONDS)).isEqualTo(healthy.block(0, 0));
     }
