@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,8 +122,8 @@ public final class AgentClient implements Reports, AutoCloseable {
     }
 
     /** Call it in the same turn of the loop as {@link #start}. */
-    public void recallCommitted(long position) {
-        receiver().recallCommitted(position);
+    public void recallCommitted(long position, BooleanSupplier isOfThisCluster) {
+        receiver().recallCommitted(position, isOfThisCluster);
     }
 
     /** See {@link Receiver#leave}. Unlike other methods, it may call back. */

@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,6 +102,8 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     /** The log's position, by the last word of a leader that had resumed this agent. */
     private long committed;
+
+    private BooleanSupplier isCommittedHere = () -> true;
 
     /** What waits for its turn at a new leader. Null once that has come. */
     private Observation.@Nullable Builder heldDemand;
@@ -221,14 +224,21 @@ public final class AgentReceiver extends Receiver implements Reports {
         return committed;
     }
 
-    /** Call it before the first join, with what an earlier process knew. */
-    public void recallCommitted(long position) {
+    /**
+     * Call it before the first join, with what an earlier process knew.
+     *
+     * @param isOfThisCluster asked at each join, since a host may enter another cluster after it has started
+     */
+    public void recallCommitted(long position, BooleanSupplier isOfThisCluster) {
         committed = position;
+        isCommittedHere = isOfThisCluster;
     }
 
     @Override
     Join.Builder witness() {
-        return Join.newBuilder().setAcknowledgedEnd(acknowledgedEnd).setCommitted(committed);
+        return Join.newBuilder()
+                .setAcknowledgedEnd(acknowledgedEnd)
+                .setCommitted(isCommittedHere.getAsBoolean() ? committed : 0);
     }
 
     @Override

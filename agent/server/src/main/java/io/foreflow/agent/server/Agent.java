@@ -119,9 +119,9 @@ final class Agent {
         // Java reads its network settings at their first use, which would otherwise be on the loop.
         ProxySelector.getDefault();
         this.state = config.state().map(StateDirectory::new);
-        this.bookmark = state.map(present -> new Bookmark(present, stateDisk));
         this.framework = config.findFramework();
         this.network = Network.of(config.tls(), new NodeId(NodeId.Role.AGENT, config.host()), config.state());
+        this.bookmark = state.map(present -> new Bookmark(present, stateDisk, network::certificates));
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         this.cache = config.cache()
@@ -242,7 +242,7 @@ final class Agent {
         timers.every(ARCHIVE_NANOS, () -> archive.saveIfIdle(timers.nanoTime()));
         control.start(new Leases());
         bookmark.ifPresent(present -> {
-            control.recallCommitted(present.saved());
+            control.recallCommitted(present.position(), present::isOfThisCluster);
             timers.every(Bookmark.LOOK_NANOS, () -> present.saveIfDue(control.committed(), term, timers.nanoTime()));
         });
         session.start(hooks::tick);

@@ -2,12 +2,18 @@ package io.foreflow.agent.server;
 
 import io.foreflow.common.DiskAccess;
 import io.foreflow.common.DurableFile;
+import io.foreflow.common.tls.Certificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,32 +29,56 @@ final class Bookmark {
 
     private static final Logger LOG = LoggerFactory.getLogger(Bookmark.class);
 
+    /** @param authorities hashes of the keys that the host trusted at the time, which stand for its cluster */
+    private record Mark(long position, List<String> authorities) {
+        static final Mark NONE = new Mark(0, List.of());
+
+        static Mark parse(String text) {
+            List<String> words = List.of(text.strip().split(" "));
+            return new Mark(Long.parseLong(words.get(0)), words.subList(1, words.size()));
+        }
+
+        String format() {
+            return position + " " + String.join(" ", authorities) + "\n";
+        }
+    }
+
     private final Path file;
     private final Executor disk;
+    private final Supplier<Optional<Certificates>> certificates;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
-    private volatile long saved;
+    private Mark known;
+    private volatile Mark saved = Mark.NONE;
     private long savedTerm;
     private long savedNanos;
 
     /** It blocks, for a second at most. */
-    Bookmark(StateDirectory state, Executor disk) {
+    Bookmark(StateDirectory state, Executor disk, Supplier<Optional<Certificates>> certificates) {
         this.file = state.directory().resolve("bookmark");
         this.disk = disk;
+        this.certificates = certificates;
         try {
-            saved = Long.parseLong(
-                    DiskAccess.within(1, () -> Files.readString(file)).strip());
+            saved = Mark.parse(DiskAccess.within(1, () -> Files.readString(file)));
         } catch (IOException | NumberFormatException e) {
             LOG.debug("Starting without a bookmark", e);
         }
+        known = saved;
     }
 
     /** 0 if there is none. */
-    long saved() {
-        return saved;
+    long position() {
+        return known.position();
+    }
+
+    /** A cluster that changes its authority trusts both for a while, and the mark moves along. Another cluster shares none. */
+    boolean isOfThisCluster() {
+        List<String> trusted = authorities();
+        return trusted.equals(known.authorities()) || !Collections.disjoint(trusted, known.authorities());
     }
 
     void saveIfDue(long position, long term, long nowNanos) {
-        if (position != saved && saving.isDone() && (term != savedTerm || nowNanos - savedNanos >= SAVE_NANOS)) {
+        moveTo(position);
+        if (!known.equals(saved) && saving.isDone() && (term != savedTerm || nowNanos - savedNanos >= SAVE_NANOS)) {
             savedTerm = term;
             savedNanos = nowNanos;
             save(position);
@@ -56,14 +86,30 @@ final class Bookmark {
     }
 
     void save(long position) {
-        saving = CompletableFuture.runAsync(() -> write(position), disk);
+        moveTo(position);
+        Mark mark = known;
+        saving = CompletableFuture.runAsync(() -> write(mark), disk);
     }
 
-    private void write(long position) {
+    private void moveTo(long position) {
+        if (position != known.position() || isOfThisCluster()) {
+            known = new Mark(position, authorities());
+        }
+    }
+
+    private List<String> authorities() {
+        return certificates.get().stream()
+                .flatMap(own -> own.trust().authorities().stream())
+                .map(authority -> Integer.toHexString(
+                        Arrays.hashCode(authority.getPublicKey().getEncoded())))
+                .toList();
+    }
+
+    private void write(Mark mark) {
         try {
-            if (position != saved) {
-                DurableFile.write(file, position + "\n");
-                saved = position;
+            if (!mark.equals(saved)) {
+                DurableFile.write(file, mark.format());
+                saved = mark;
             }
         } catch (IOException e) {
             LOG.debug("Cannot save the bookmark", e);

@@ -25,6 +25,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest {
     private final AtomicBoolean breakPlanner = new AtomicBoolean();
@@ -511,8 +513,9 @@ class ControllerTest {
         assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(2);
     }
 
-    @Test
-    void anAgentThatHasRestartedMeanwhileShowsTheLoss() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAgentThatHasRestartedMeanwhileShowsTheLoss(boolean isSameCluster) throws IOException {
         byte[] old = snapshot();
         agent.announce(0, 3);
         rig.controller.startLeading(5);
@@ -522,10 +525,10 @@ class ControllerTest {
         Rig restored = new Rig(Fixtures::planner, 10);
         restored.controller.restore(new ByteArrayInputStream(old));
         restored.controller.startLeading(2);
-        restored.start(0).receiver.recallCommitted(agent.receiver.committed());
+        restored.start(0).receiver.recallCommitted(agent.receiver.committed(), () -> isSameCluster);
         restored.pass(2000);
 
-        assertThat(restored.controller.ledger().loss().atSeconds()).isPositive();
+        assertThat(restored.controller.ledger().loss().atSeconds() > 0).isEqualTo(isSameCluster);
     }
 
     /** So it is for every host that has joined by itself, while a restarted controller reads its log. */

@@ -1,0 +1,13 @@
+# A new cluster reported a loss of the trial's ledger
+
+**Found by** a model that tested the fixes to the operator's tools.
+
+**How it showed.** With no fault, the cluster that followed a trial logged `The ledger has gone back`, and set the alert's metric.
+
+**Cause.** An agent's `bookmark` held a position, and nothing to say whose log it was in.
+
+**Fix.** It also holds hashes of the authorities that the host trusted, and follows them through a change. The position is shown only to a cluster that shares one. That is asked at each join and not at the start, since the agent starts with the old cluster's files.
+
+**Cost.** A host that missed a whole change of the authority cannot show a loss by its bookmark. A new cluster with the same authority, or with no TLS like the last, still looks like a loss.
+
+**Test.** `BookmarkTest` and `ControllerTest.anAgentThatHasRestartedMeanwhileShowsTheLoss`.
