@@ -8,6 +8,7 @@
 
 **Fix.** `install` drops the saved mode, and says so, if the settings have changed and the new credentials share no authority with the host.
 The authority alone was rejected as a sign: a host that was off during its change would have lost an operator's `pass-through`.
+That rule was still too wide, and [has been narrowed](install-drops-mode-after-authority-change.md).
 
 **Cost.** A new cluster with the very same `agent.yaml` keeps the mode, as does a host that is set up by hand. The manual names the file.
 

@@ -53,6 +53,8 @@ settle() {
 put() {
     from=$1/$2 to=/etc/foreflow/$2
     shift 2
+    # A link leads to a file that the site keeps up, and a copy would miss its changes.
+    [ "$(readlink -f -- "$to")" = "$to" ] || ! cmp -s "$from" "$to" || return 0
     install -D "$@" "$from" "$to.$draft"
     settle "$to"
 }
@@ -151,17 +153,24 @@ certificates_in() {
     cat "$@" 2>/dev/null | tr -d '\r\n' | grep -o 'BEGIN CERTIFICATE-----[^-]*'
 }
 
-# A new cluster has other settings and another authority. A host that only missed a change of the authority has the same settings.
+# The lines of an agent's settings in which a trial differs from what follows it.
+cluster_lines() {
+    grep -Es '^(controllers|mode):' "$1" | tr -d ' \r'
+}
+
+# A change of the authority leaves those lines alone. It also leaves the first token in the operator's folder.
 is_for_another_cluster() {
-    ! cmp -s "$1/agent.yaml" /etc/foreflow/agent.yaml &&
-        known=$(certificates_in "$state/authority.pem") &&
+    [ "$(cluster_lines "$1/agent.yaml")" != "$(cluster_lines /etc/foreflow/agent.yaml)" ] &&
+        [ -s "$state/authority.pem" ] &&
+        known=$(certificates_in "$state/authority.pem" /etc/foreflow/token.pem) &&
         offered=$(certificates_in "$1/token.pem" "$1/authority.pem") &&
         ! echo "$offered" | grep -Fxq "$known"
 }
 
 install_agent() {
     state=$(setting state)
-    if [ -n "$state" ] && [ -e "$state/mode" ] && is_for_another_cluster "$1"; then
+    # Only an operator ends pass-through.
+    if [ -n "$state" ] && grep -Eqs 'active|observe' "$state/mode" && is_for_another_cluster "$1"; then
         rm -f "$state/mode" "$state/trial"
         echo "Dropped the mode that was set in this host's last cluster."
     fi

@@ -160,15 +160,36 @@ class InstallFaultsIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"NEW, 'mode: observe', ''", "OLD, 'mode: observe', mode trial", "NEW, '', mode trial"})
-    void onlyANewClusterEndsAnOperatorsMode(String authority, String setting, String left) throws Exception {
+    @CsvSource({
+        "active, NEW, 'mode: observe', ''",
+        "active, NEW, 'controllers: [other]', ''",
+        "active, OLD, 'mode: observe', mode trial",
+        "active, NEW, '', mode trial",
+        "observe, FIRST, 'controllers: [other]', mode trial",
+        "observe, NEW, 'scheduler: {streams_per_disk: 4}', mode trial",
+        "pass-through, NEW, 'controllers: [other]', mode trial"
+    })
+    void onlyANewClusterEndsAnOperatorsMode(String mode, String authority, String setting, String left)
+            throws Exception {
         assertThat(onHost("""
                         pem() { printf -- '-----BEGIN CERTIFICATE-----\\nALIKE\\n%%s\\n-----END CERTIFICATE-----\\n' "$@"; }
-                        echo 'state: /opt/state' >>agent/agent.yaml; put_in
-                        mkdir /opt/state; touch /opt/state/mode /opt/state/trial; pem OLDER OLD >/opt/state/authority.pem
+                        echo 'state: /opt/state' >>agent/agent.yaml; pem EARLIER FIRST >agent/token.pem
+                        foreflow-test/install --user foreflow agent
+                        mkdir /opt/state; echo %s >/opt/state/mode; touch /opt/state/trial; pem OLDER OLD >/opt/state/authority.pem
                         pem TOKEN %s >agent/token.pem; printf '%s' >>agent/agent.yaml
                         foreflow-test/install --user foreflow agent; echo "left: $(ls /opt/state | grep -v pem | xargs)."
-                        """.formatted(authority, setting))).endsWith("left: " + left + ".\n");
+                        """.formatted(mode, authority, setting))).endsWith("left: " + left + ".\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/etc/foreflow", "copy"})
+    void linksToTheSitesOwnFilesStayLinks(String folder) throws Exception {
+        assertThat(onHost("""
+                        echo 'topology: topology.yaml' >>agent/agent.yaml; touch agent/topology.yaml; put_in
+                        for file in agent.yaml authority.key topology.yaml; do mv /etc/foreflow/$file /opt; ln -s /opt/$file /etc/foreflow; done
+                        cp -a /etc/foreflow copy
+                        foreflow-test/install --no-hook %s; find /etc/foreflow -type l -printf '%%P\\n' | sort | xargs
+                        """.formatted(folder))).endsWith("\nagent.yaml authority.key topology.yaml\n");
     }
 
     @Test
