@@ -71,6 +71,9 @@ public final class OutputTable<K> {
             entry = new Entry();
             entries.put(key, entry);
             quota.charge(application, 1, 0);
+        } else if (!quota.hasRoomForShuffle(application)) {
+            quota.limits().add(application, Limit.MAP_OUTPUTS);
+            return;
         }
         if (part instanceof Part.Index index && entry.index == null) {
             entry.index = index;

@@ -56,11 +56,16 @@ public final class Quota {
 
     /** Whether the application may have another output. */
     boolean hasRoom(String application) {
-        boolean fits = outputs.leftFor(application) > 0 && shuffles.leftFor(application) > 0;
+        boolean fits = outputs.leftFor(application) > 0 && hasRoomForShuffle(application);
         if (!fits) {
             outputs.ranShort(application);
         }
         return fits;
+    }
+
+    /** Whether an output that has one of its files may have the other. Only then is its shuffle counted. */
+    boolean hasRoomForShuffle(String application) {
+        return shuffles.leftFor(application) > 0;
     }
 
     public Offsets.Room roomFor(String application) {
