@@ -60,6 +60,8 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
     private volatile boolean isUnfound;
 
     private volatile @Nullable ManagedBuffer unreadable;
+    /** How many blocks Spark's iterator has given, that one included. */
+    private volatile int given;
 
     EarlyBlocks(
             Iterator<ManagedBuffer> sparks,
@@ -94,20 +96,21 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
 
     @Override
     public @Nullable ManagedBuffer next() {
+        int chunk = nextChunk();
         if (skipsLook()) {
-            return new UnfoundBlock(this::lookAgain);
+            return new UnfoundBlock(() -> lookAgain(chunk));
         }
         Found found = takeOrBeginLook();
         if (found == null) {
             try {
-                found = lookUp();
+                found = lookUp(chunk);
             } finally {
                 endLook(null);
             }
         }
         if (found.deservesRetry) {
             isUnfound = true;
-            return new UnfoundBlock(this::lookAgain);
+            return new UnfoundBlock(() -> lookAgain(chunk));
         }
         if (found.failure != null) {
             throw found.failure;
@@ -120,7 +123,7 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
         long beganNanos = System.nanoTime();
         try {
             while (beginEarlyLook(System.nanoTime() - beganNanos < TURN_NANOS)) {
-                endLook(lookUp());
+                endLook(lookUp(given));
             }
         } catch (Throwable e) {
             abandon();
@@ -133,6 +136,10 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
         notifyAll();
     }
 
+    private synchronized int nextChunk() {
+        return taken;
+    }
+
     private synchronized boolean skipsLook() {
         if (isUnfound) {
             countTaken();
@@ -141,19 +148,19 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
     }
 
     /** Spark's iterators stay at a block whose look-up has thrown. */
-    private ManagedBuffer lookAgain() {
-        Found found = lookUp();
+    private ManagedBuffer lookAgain(int chunk) {
+        Found found = lookUp(chunk);
         if (found.block == null) {
             throw found.failure == null ? new IllegalStateException("Chunk was not found") : found.failure;
         }
         return found.block;
     }
 
-    private Found lookUp() {
+    private Found lookUp(int chunk) {
         Found found = new Found();
         Long askedNanos = heldNanos;
         try {
-            ManagedBuffer block = unreadable == null ? sparks.next() : unreadable;
+            ManagedBuffer block = blockOf(chunk, askedNanos != null);
             unreadable = block;
             if (opensAtOnce && askedNanos != null && block instanceof FileSegmentManagedBuffer) {
                 // Such a server would refuse now if it could not open the file, and leave the connection open.
@@ -177,6 +184,21 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
             hasFailed = true;
         }
         return found;
+    }
+
+    /** Never an earlier chunk's, which has been refused meanwhile. */
+    private @Nullable ManagedBuffer blockOf(int chunk, boolean wasHeld) {
+        int count = given;
+        if (unreadable != null && chunk == count - 1) {
+            return unreadable;
+        }
+        unreadable = null;
+        if (wasHeld && chunk != count) {
+            throw new IllegalStateException("an earlier block of this stream was not found");
+        }
+        ManagedBuffer block = sparks.next();
+        given = count + 1;
+        return block;
     }
 
     private synchronized @Nullable Found takeOrBeginLook() {
