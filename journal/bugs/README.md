@@ -498,6 +498,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A failed disk failed a healthy disk's fetches](failed-disk-fails-healthy-fetches.md)
 - [A held Hadoop fetch gets no sign of life while its disk stalls](held-block-gets-no-sign-of-life.md)
 - [Hadoop's signs of life make the disk seek](signs-of-life-make-disk-seek.md)
+- [After a refused chunk, a stream's later chunks brought the wrong blocks](refused-chunk-shifts-later-blocks.md)
 
 ### The disk scheduler
 
@@ -668,6 +669,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`import` refused a SWIM trace that a spreadsheet had saved](swim-quotes-and-exponents.md)
 - [A stream that had been tried the day before counted as a batch job](tried-stream-joins-the-batch.md)
 - [`estimate` denied the seeks of jobs with many short-lived executors](estimate-excuses-many-executors.md)
+- [Each restart of an agent added to an ended job's fetching](retold-spells-inflate-fetching.md)
 
 ### Installing and operating
 

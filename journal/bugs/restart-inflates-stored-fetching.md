@@ -6,8 +6,8 @@
 
 **Cause.** Beyond 64 spells of fetching, an agent filled in the shortest pauses. It told those longer spells to each new session, and the leader stored the larger figure.
 
-**Fix.** Agent and leader now move old spells together, which keeps their sum. An agent reports new spells as they were. A leader takes moved ones only for times before it first heard of the job, and leaves an earlier leader's figure alone.
+**Fix.** Agent and leader now move old spells together, which keeps their sum. An agent reports new spells as they were. A leader [takes no time twice](retold-spells-inflate-fetching.md), and leaves an earlier leader's figure alone.
 
-**Cost.** One more field in a report. After a failover, moved spells of several hosts can overlap more or less than the true ones did.
+**Cost.** After a failover, moved spells of several hosts can overlap more or less than the true ones did.
 
-**Test.** `FetchMeterTest.manyShortSpellsKeepTheirSumForALeaderThatIsToldAgainAndForANewOne`.
+**Test.** `FetchMeterTest.manyShortSpellsKeepTheirSumForTheLeaderAndTheNext`.

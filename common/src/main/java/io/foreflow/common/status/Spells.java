@@ -15,8 +15,6 @@ public final class Spells {
     private final LongArrayList bounds = new LongArrayList(0);
 
     private final boolean keepsSum;
-    private boolean hasMoved;
-    private long firstToldMillis = Long.MAX_VALUE;
 
     /** Beyond so many spells, the shortest pause between two is forgotten. */
     public Spells(int countMax) {
@@ -31,10 +29,6 @@ public final class Spells {
     /** Beyond so many spells, one of the older half is moved up to its neighbour. */
     public static Spells keepingSum(int countMax) {
         return new Spells(countMax, true);
-    }
-
-    public boolean hasMoved() {
-        return hasMoved;
     }
 
     /** It is quickest in the order of time. */
@@ -74,10 +68,6 @@ public final class Spells {
 
     /** An agent that tells of no pauses, as those of 0.3.0 and their saved accounts do, is taken to have had none. */
     public void addFetches(ShuffleReport report, long nowMillis) {
-        firstToldMillis = Math.min(firstToldMillis, nowMillis);
-        addAll(report.getMovedFetchingAgeMillisList().stream()
-                .map(age -> Math.min(firstToldMillis, nowMillis - age))
-                .toList());
         if (report.getFetchingAgeMillisCount() > 0) {
             addAges(report.getFetchingAgeMillisList(), nowMillis);
         } else if (report.hasFirstFetchAgeMillis()) {
@@ -119,7 +109,6 @@ public final class Spells {
         }
         if (keepsSum) {
             bounds.set(shortest + 2, bounds.getLong(shortest + 2) - pauseMillis(shortest));
-            hasMoved = true;
         }
         bounds.removeElements(shortest, shortest + 2);
     }

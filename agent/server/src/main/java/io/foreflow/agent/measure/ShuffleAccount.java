@@ -3,7 +3,6 @@ package io.foreflow.agent.measure;
 import io.foreflow.common.status.Spells;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** What this host has measured of one shuffle. */
@@ -102,9 +101,7 @@ final class ShuffleAccount {
                 .setLife(life)
                 .setWrittenBytes(writtenBytes)
                 .setLoadedBytes(loadedBytes)
-                .addAllFetchingAgeMillis((withAllSpells && !fetching.hasMoved() ? fetching : untold).ages(nowMillis))
-                .addAllMovedFetchingAgeMillis(
-                        withAllSpells && fetching.hasMoved() ? fetching.ages(nowMillis) : List.of())
+                .addAllFetchingAgeMillis((withAllSpells ? fetching : untold).ages(nowMillis))
                 .setOutputs(outputs)
                 .setReducersStarted(reducersStarted)
                 .setPassedThrough(passedThrough)

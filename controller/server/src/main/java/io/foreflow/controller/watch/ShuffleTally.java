@@ -156,6 +156,20 @@ final class ShuffleTally {
         return part;
     }
 
+    /** The report, less the fetching that it tells again. That would be dated a little differently, and so count twice. */
+    ShuffleReport newsIn(int host, long incarnation, ShuffleReport report, long nowMillis) {
+        AgentRun run = new AgentRun(host, incarnation, report.getLife());
+        Part latest = parts.get(host);
+        Part known = latest != null && latest.run().equals(run) ? latest : earlier.get(run);
+        if (report.getFetchingAgeMillisCount() == 0 || (known == null && !closed)) {
+            return report;
+        }
+        long unheardMillis = known == null ? 0 : nowMillis - known.heardMillis;
+        ShuffleReport.Builder news = report.toBuilder().clearFetchingAgeMillis();
+        report.getFetchingAgeMillisList().forEach(age -> news.addFetchingAgeMillis(Math.min(age, unheardMillis)));
+        return news.build();
+    }
+
     long firstSeenMillis() {
         return firstSeenMillis;
     }

@@ -144,7 +144,8 @@ final class Stories {
         knownSinceMillis.clear();
     }
 
-    void take(int host, AgentReport report, long nowMillis) {
+    /** Returns the report with only the fetching that had not been told. */
+    AgentReport take(int host, AgentReport report, long nowMillis) {
         long knownAgeMillis = report.getKnownAgeMillis();
         knownSinceMillis.merge(host, nowMillis - knownAgeMillis, Math::min);
         if (report.hasForgottenAgeMillis()) {
@@ -153,16 +154,25 @@ final class Stories {
         noteAccounts(host, report, nowMillis);
         noteUnreadable(host, report.getFilesUnreadable(), nowMillis);
         heardSinceMillis = Math.min(heardSinceMillis, nowMillis);
+        AgentReport.Builder news = report.toBuilder().clearShuffles().clearInherited();
         for (ShuffleReport shuffle : report.getShufflesList()) {
-            tallyOf(host, shuffle, nowMillis)
-                    .ifPresent(tally -> tally.take(host, report.getIncarnation(), shuffle, nowMillis));
+            tallyOf(host, shuffle, nowMillis).ifPresent(tally -> {
+                ShuffleReport fresh = tally.newsIn(host, report.getIncarnation(), shuffle, nowMillis);
+                tally.take(host, report.getIncarnation(), fresh, nowMillis);
+                news.addShuffles(fresh);
+            });
         }
         for (ShuffleReport shuffle : report.getInheritedList()) {
-            tallyOf(host, shuffle, nowMillis).ifPresent(tally -> tally.inherit(host, shuffle, nowMillis));
+            tallyOf(host, shuffle, nowMillis).ifPresent(tally -> {
+                ShuffleReport fresh = tally.newsIn(host, shuffle.getIncarnation(), shuffle, nowMillis);
+                tally.inherit(host, fresh, nowMillis);
+                news.addInherited(fresh);
+            });
         }
         while (tallies.size() > SHUFFLES_MAX) {
             tallies.removeFirst();
         }
+        return news.build();
     }
 
     /** Call it about once a second. */

@@ -82,8 +82,7 @@ public final class Watch implements AutoCloseable {
                 stories.beginTerm();
             }
             reports.put(host, report.toBuilder().clearShuffles().build());
-            stories.take(host, report, nowMillis);
-            foresight.reported(host, report, nowMillis);
+            foresight.reported(host, stories.take(host, report, nowMillis), nowMillis);
         });
     }
 

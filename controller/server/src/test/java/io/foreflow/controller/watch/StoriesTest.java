@@ -493,6 +493,26 @@ class StoriesTest {
         assertThat(story().measured().fetchingMillis()).containsExactly(nowMillis - 15_000 + 7, nowMillis - 5000 + 7);
     }
 
+    @Test
+    void fetchingThatTheNextAgentTellsAgainCountsOnceThoughItsDatesHaveSlipped() {
+        ShuffleReport.Builder shuffle = fetched(TrafficCounts.newBuilder().setManagedBytes(600))
+                .addFetchingAgeMillis(9000)
+                .addFetchingAgeMillis(8000);
+        report(0, 1, shuffle);
+        nowMillis += 700;
+
+        AgentReport news = stories.take(
+                0,
+                AgentReport.newBuilder()
+                        .setIncarnation(2)
+                        .addInherited(shuffle.setIncarnation(1))
+                        .build(),
+                nowMillis);
+
+        assertThat(Measured.fetchingSeconds(List.of(story().measured()))).isEqualTo(1);
+        assertThat(news.getInherited(0).getFetchingAgeMillisList()).containsExactly(700L, 700L);
+    }
+
     private void fetchWhileHostOneIsAway() {
         beginTerm();
         stories.take(planWithout(List.of(1)), nowMillis);
