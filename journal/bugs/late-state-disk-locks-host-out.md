@@ -6,7 +6,7 @@
 
 **Cause.** A node takes up any sound pair with its own name, and the key that the roster had was then hidden under the mount.
 
-**Fix.** An agent writes its listed key and certificate back if its directory comes to have another key, or neither file. It does not if the key alone is deleted, since that is how an operator asks for a new one.
+**Fix.** An agent writes its listed key and certificate back if its directory comes to have another key, or has none and now lies on another device or path. [A deleted key stays deleted](agent-writes-back-shut-out-key.md).
 
 **Cost.** One more small read for each question.
 

@@ -48,6 +48,7 @@ public final class Enrolment {
     private final Supplier<Enrolment> anew;
     private final RosterClient client;
     private final Whereabouts whereabouts;
+    private final KeyPlace keyPlace = new KeyPlace();
     private final Errand saving = new Errand("roster-copy", "Keeping a copy of the roster", this::saveNewest);
     private final Errand looking = new Errand("roster-place", "Finding this host's address and rack", this::lookAround);
     private volatile JoinedFiles files;
@@ -117,6 +118,7 @@ public final class Enrolment {
             }
             files = presentFiles.get();
         }
+        keyPlace.note(files);
         followed = saved.roster();
         told = followed.members();
         return followed.topology();
@@ -280,10 +282,11 @@ public final class Enrolment {
      */
     private void keepListedKey(Copy copy, Certificates pair) throws IOException {
         NodeKey key = keyOf(pair);
-        owesPair = copy.roster().objectionTo(pair.own()).isEmpty() && (owesPair || files.hasLost(key));
+        owesPair = copy.roster().objectionTo(pair.own()).isEmpty() && (owesPair || keyPlace.isHidden(key, files));
         if (owesPair) {
             String certificate = copy.certificate().isEmpty() ? pair.ownPem() : copy.certificate();
             key.writeTo(files.tls().key());
+            keyPlace.note(files);
             files.save(new Copy(copy.roster(), copy.term(), copy.seal(), certificate));
             owesPair = false;
             LOG.warn(

@@ -8,7 +8,6 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
-import io.foreflow.common.tls.Pem;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
@@ -89,15 +88,6 @@ public record JoinedFiles(Path directory, String name) {
             return NodeKey.inOrAnew(tls().key());
         } catch (IOException e) {
             throw BadInputException.ofFile("state: cannot keep this host's key", e);
-        }
-    }
-
-    /** Whether the directory has another key, or none of the host's files. An operator who wants a new key deletes that alone. */
-    boolean hasLost(NodeKey key) {
-        try {
-            return !Pem.read(tls().key()).key().equals(key.privateKey());
-        } catch (IOException | BadInputException unreadable) {
-            return Files.notExists(tls().key()) && Files.notExists(tls().certificate());
         }
     }
 

@@ -133,6 +133,25 @@ class FaultyHostTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void aKeyThatTheOperatorRemovesStaysAway(boolean withItsDirectory) throws Exception {
+        Host host = cluster.join("a").leased();
+        if (withItsDirectory) {
+            Files.move(host.files.directory(), cluster.root.resolve("removed"));
+        } else {
+            Files.delete(host.files.tls().key());
+            Files.delete(host.files.tls().certificate());
+        }
+
+        cluster.join("later");
+
+        patiently()
+                .ignoreException(BadInputException.class)
+                .until(() -> host.files.topology().hosts().size() == 2);
+        assertThat(host.files.tls().key()).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void aHostKeepsItsKeyWhenItsDiskIsMountedLate(boolean hasEarlierKey) throws Exception {
         Host earlier = cluster.join("a");
         earlier.vanish();
