@@ -6,7 +6,7 @@
 
 **Cause.** Hosts get the new authority and their certificates only from the leader, which kept office over its open connections.
 
-**Fix.** Replicas tell each other the date of the authority that they sign with. A leader hands over to a fit replica whose authority has been newer for 10 s.
+**Fix.** Replicas tell each other the date of the authority that they sign with. A leader hands over to a fit replica whose authority has been newer for 10 s, [if it reaches the hosts](newer-authority-passes-office-round.md).
 
 **Cost.** One election, if the leader gets the new key over 10 s after another controller.
 

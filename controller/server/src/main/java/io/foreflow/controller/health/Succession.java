@@ -1,5 +1,7 @@
 package io.foreflow.controller.health;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -20,6 +22,9 @@ final class Succession {
     /** An election costs every host its lease, so the fewer hosts would gain, the longer their trouble must last. */
     private static final int FEW_HOSTS_PATIENCE_LOOKS = 60 * Watchdog.LOOKS_PER_SECOND;
 
+    /** The controllers get a new authority's key one after another. */
+    private static final int OUTDATED_PATIENCE_LOOKS = 10 * Watchdog.LOOKS_PER_SECOND;
+
     private static final int PATIENCE_MAX_LOOKS = 300 * Watchdog.LOOKS_PER_SECOND;
 
     /** Longer than office takes to go round five replicas at their most patient. */
@@ -37,12 +42,16 @@ final class Succession {
      */
     record Service(boolean stalled, int reached, int served, boolean excused) {}
 
+    /** A fit replica, with the number of agents that it reaches. */
+    record Peer(int reached, boolean hasNewerAuthority) {}
+
     record Heir(int replica, int reached, String reason) {}
 
     private enum Trouble {
         STALLED,
         CUT_OFF,
         UNSERVED,
+        OUTDATED,
         FEW_HOSTS
     }
 
@@ -100,8 +109,7 @@ final class Succession {
         return copes;
     }
 
-    /** @param fitPeers how many agents each fit replica reaches */
-    Optional<Heir> look(Service own, Map<Integer, Integer> fitPeers) {
+    Optional<Heir> look(Service own, Map<Integer, Peer> fitPeers) {
         age();
         if (predecessorCoped) {
             // Office has come back by an accident, such as a restart, so handing it over had helped.
@@ -112,14 +120,14 @@ final class Succession {
         spells.values().forEach(spell -> spell.freeLooks++);
         Map<Integer, Streak> better = new HashMap<>();
         Map<Integer, Heir> due = new HashMap<>();
-        fitPeers.forEach((replica, reached) -> groundsFor(own, reached).ifPresent(grounds -> {
+        fitPeers.forEach((replica, peer) -> groundsFor(own, peer).ifPresent(grounds -> {
             Streak streak = streaks.getOrDefault(replica, Streak.NONE).plus(grounds.trouble());
             better.put(replica, streak);
             Spell spell = spellOf(grounds.trouble());
             spell.freeLooks = 0;
             copes &= streak.shareOf(grounds.patienceLooks(), 0) < 0.5;
             if (streak.shareOf(grounds.patienceLooks(), spell.handovers) >= 1) {
-                due.put(replica, new Heir(replica, reached, grounds.reason()));
+                due.put(replica, new Heir(replica, peer.reached(), grounds.reason()));
             }
         }));
         spells.values().removeIf(spell -> spell.freeLooks >= PASSED_LOOKS);
@@ -129,7 +137,7 @@ final class Succession {
                 .max(Comparator.comparingInt(Heir::reached).thenComparing(each -> each.replica() != lastHeir));
         heir.ifPresent(chosen -> {
             lastHeir = chosen.replica();
-            groundsFor(own, chosen.reached()).ifPresent(grounds -> spellOf(grounds.trouble()).handovers++);
+            spellOf(requireNonNull(better.get(chosen.replica())).trouble()).handovers++;
             looksSinceHandover = 0;
         });
         return heir;
@@ -145,7 +153,8 @@ final class Succession {
         return spells.computeIfAbsent(trouble, absent -> new Spell());
     }
 
-    private static Optional<Grounds> groundsFor(Service own, int peerReached) {
+    private static Optional<Grounds> groundsFor(Service own, Peer peer) {
+        int peerReached = peer.reached();
         int gain = peerReached - own.reached();
         if (own.stalled()) {
             return Optional.of(new Grounds(Trouble.STALLED, PATIENCE_LOOKS, "this replica has stalled"));
@@ -156,6 +165,14 @@ final class Succession {
                     Trouble.UNSERVED,
                     UNSERVED_PATIENCE_LOOKS,
                     "it reaches " + peerReached + " agents, and only " + own.served() + " hold a lease"));
+        } else if (peer.hasNewerAuthority() && (gain >= 0 || 2 * peerReached > own.reached())) {
+            // Hosts hear of a new authority only from the leader, so one that has missed it would have them all locked
+            // out.
+            return Optional.of(
+                    new Grounds(
+                            Trouble.OUTDATED,
+                            gain >= 0 ? OUTDATED_PATIENCE_LOOKS : FEW_HOSTS_PATIENCE_LOOKS,
+                            "it signs with a newer authority. Give this controller the newest authority.pem and authority.key"));
         } else if (gain > 0) {
             int looks = Math.min(FEW_HOSTS_PATIENCE_LOOKS, PATIENCE_LOOKS * peerReached / (2 * gain));
             return Optional.of(new Grounds(Trouble.FEW_HOSTS, looks, reaches(own, peerReached)));

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -45,9 +44,6 @@ public final class Watchdog {
 
     /** Far longer than an election or a start takes. */
     private static final int ADRIFT_LOOKS = 10 * LOOKS_PER_SECOND;
-
-    /** The controllers get a new authority's key one after another. */
-    private static final int OUTDATED_LOOKS = 10 * LOOKS_PER_SECOND;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
@@ -110,7 +106,6 @@ public final class Watchdog {
     private long lookedNanos;
     private long appliedIndex;
     private long ledLook;
-    private long upToDateLook;
     private long olderPeerLook;
     private volatile boolean peersUpgraded;
     private volatile boolean metOlderPeer;
@@ -189,7 +184,6 @@ public final class Watchdog {
         BitSet own = reached.at(nowNanos);
         compareNotes(log, status, own);
         compareLevels(status);
-        compareAuthorities(log, status);
         if (status.role() != ReplicaStatus.Role.LEADER) {
             succession.follow(
                     status.leader().stream().boxed().findFirst().map(notes::get).map(Note::copes));
@@ -197,34 +191,18 @@ public final class Watchdog {
         }
         // No follower can keep up with a log that has stopped, whether or not it would lead well.
         boolean logStalled = stalled.contains(applying.name);
-        Map<Integer, Integer> fitPeers = new HashMap<>();
+        Map<Integer, Succession.Peer> fitPeers = new HashMap<>();
         notes.forEach((replica, note) -> {
             if (note.fit() || (logStalled && note.running())) {
-                fitPeers.put(replica, note.reached().cardinality());
+                fitPeers.put(
+                        replica,
+                        new Succession.Peer(note.reached().cardinality(), note.authoritySeconds() > authoritySeconds));
             }
         });
         succession.look(service(status, own.cardinality(), nowNanos), fitPeers).ifPresent(heir -> {
             LOG.warn("Handing term {} over to controller{}, because {}", status.term(), heir.replica(), heir.reason());
             log.resign(status.term(), heir.replica());
         });
-    }
-
-    /** Hosts hear of a new authority only from the leader, so one that has missed it would have them all locked out. */
-    private void compareAuthorities(ReplicatedLog log, ReplicaStatus status) {
-        Optional<Integer> ahead = notes.entrySet().stream()
-                .filter(note -> note.getValue().fit() && note.getValue().authoritySeconds() > authoritySeconds)
-                .map(Map.Entry::getKey)
-                .findFirst();
-        if (ahead.isEmpty() || status.role() != ReplicaStatus.Role.LEADER) {
-            upToDateLook = looks;
-        } else if (looks - upToDateLook >= OUTDATED_LOOKS) {
-            upToDateLook = looks;
-            LOG.warn(
-                    "Handing term {} over to controller{}, which signs with a newer authority. Give this controller the newest authority.pem and authority.key",
-                    status.term(),
-                    ahead.get());
-            log.resign(status.term(), ahead.get());
-        }
     }
 
     /** A minority that stays silent is not waited for, since it may be gone for good. */

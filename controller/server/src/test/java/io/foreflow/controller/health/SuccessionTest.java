@@ -51,15 +51,38 @@ class SuccessionTest {
     void aPeerThatIsFitOnlyNowAndThenGetsNoOffice() {
         for (int look = 0; look < 100; look++) {
             assertThat(succession.look(
-                            new Succession.Service(true, 9, 9, false), look % 5 == 0 ? Map.of() : Map.of(1, 9)))
+                            new Succession.Service(true, 9, 9, false),
+                            look % 5 == 0 ? Map.of() : Map.of(1, new Succession.Peer(9, false))))
                     .isEmpty();
         }
     }
 
+    @Test
+    void aNewerAuthorityWinsNoOfficeForAPeerThatIsCutOff() {
+        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(4, true), 600))
+                .isEmpty();
+    }
+
+    @Test
+    void aNewerAuthorityMovesOfficeLessAndLessOften() {
+        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(9, true), 600))
+                .containsExactly(10, 30, 70, 150, 310);
+    }
+
+    @Test
+    void aNewerAuthorityWaitsLongerIfAFewHostsWouldLoseTheirLeader() {
+        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(8, true), 600))
+                .containsExactly(60, 180, 420);
+    }
+
     private List<Integer> handoverSeconds(Succession.Service own, int peerReached, int seconds) {
+        return handoverSeconds(own, new Succession.Peer(peerReached, false), seconds);
+    }
+
+    private List<Integer> handoverSeconds(Succession.Service own, Succession.Peer peer, int seconds) {
         List<Integer> found = new ArrayList<>();
         for (int look = 1; look <= seconds * Watchdog.LOOKS_PER_SECOND; look++) {
-            if (succession.look(own, Map.of(1, peerReached)).isPresent()) {
+            if (succession.look(own, Map.of(1, peer)).isPresent()) {
                 found.add(look / Watchdog.LOOKS_PER_SECOND);
             }
         }
