@@ -1,6 +1,6 @@
 # What the fixes after 0.3.0 cost
 
-Release 0.3.0 is commit f8a86fc8. It and a later commit ran in turn, three times each with no warm-up, and every run is listed in order. The virtual machine had 32 vCPUs
+Release 0.3.0 is commit f8a86fc8. It and a later commit ran in turn, three times each with no warm-up, and every run is listed in order. Unless a section says otherwise, the virtual machine had 32 vCPUs
 of an AMD EPYC, 128 GiB and OpenJDK 17.0.15. It ran nothing else, but its host had other tenants. Each commit was built with:
 
     ./mvnw -q -B -T1C -Dquick -DskipTests package
@@ -80,10 +80,63 @@ Every command exited with 0, and no storm had a refusal or an election.
 
 The leader uses 8% more processor time, in every run. Two runs of three had several hundred more lapses. Each run had one election, and no failed check.
 
+## Small blocks, a cached Spark job and a night with tables
+
+These ran on a fresh machine of the same size. Each commit was built by `./foreflow --version` and `lab/real-kernel/kit.sh KIT`, and each run was:
+
+    ./foreflow bench datapath --load single,small --each 2s --repeat 1
+    KIT/benchmark.py --hosts 6 --scale 2 --spindle-mb 6000 --repeat 1 --limit 150 --disk DIR cached/foreflow night-1/foreflow
+
+[The benchmark's page](../lab/real-kernel/README.md) describes the rig. The cached job shuffles 9.6 GB, and the night's tables are a quarter of their usual size.
+
+| | f8a86fc8 | 907b1219 |
+|---|---|---|
+| 10 kB blocks with the hook, thousands a second | **64**, 139, 135 | 138, 132, 139 |
+| The plain server | **67**, 142, 141 | 145, 134, 144 |
+| The agent's cores under that load | 0.42, 0.63, 0.63 | 0.77, 0.72, 0.78 |
+| One fetch at a time with the hook, median in ms | **0.612**, 0.334, 0.335 | 0.338, 0.381, 0.334 |
+| The plain server | **0.661**, 0.388, 0.402 | 0.362, 0.399, 0.346 |
+| One fetch at a time with the hook, p99 in ms | **3.61**, 1.19, 1.14 | 1.54, 1.67, 1.40 |
+| The plain server | **3.66**, 2.28, 2.54 | 1.24, 1.58, 2.13 |
+| The cached job in s | **10.5**, 6.7, 6.4 | **8.7**, 7.2, 6.6 |
+| An agent's processor time for it, in s | 1.9, 1.4, 1.4 | 1.7, 1.7, 1.5 |
+| The night's makespan in s | 50.8, 46.0, 44.5 | 50.5, 46.4, 44.7 |
+| Its mean job in s | 10.9, 10.4, 9.9 | 11.2, 10.1, 9.7 |
+| Its tiny jobs in s | 2.5, 2.1, 1.7 | 2.4, 1.9, 1.8 |
+| A fetch, p99 in s | 0.19, 0.17, 0.16 | 0.23, 0.15, 0.16 |
+| Read from disk in GB, where tasks need 10.3 | 4.5, 4.5, 4.4 | 4.5, 4.6, 4.5 |
+| The mean disk read in kB | 400, 403, 400 | 381, 382, 376 |
+| A disk seeks, in s | 4, 4, 4 | 4, 5, 5 |
+| An agent's processor time for the night, in s | 5.3, 5.1, 4.8 | 6.0, 5.6, 5.4 |
+| The vCPUs waited for the host, in s over both commands | **549**, 4, 4 | 16, 25, 22 |
+
+By the medians, small blocks and single fetches are level, the night takes 1% longer and the cached job 7% longer. All are within the range of f8a86fc8's runs.
+But that range owes much to its first run, which had a busy host and also made the tables. In the other two turns the cached job took 7% and 3% longer, so a cost of that size is possible.
+In those turns a single fetch's p99 was longer too, and the vCPUs waited more at 907b1219.
+
+The agent uses more processor time: 22% more for small blocks, and 10% more in the night. The night's disk reads are 5% smaller.
+Its disks were only about a third busy, so this night would hide a cost in seeks. Every answer was right, and no task failed.
+
+## MapReduce on a slow disk
+
+    make -C lab/spindle
+    KEEP=1 OLD=$PWD MAPS=10 REDUCERS=16 SLOTS=4 MEGABYTES=300 DISK=rate_mb=20 MEMORY=30MB experiments/hadoop-hook/jobs.sh hook
+
+[This rig](../experiments/hadoop-hook/README.md) sorts in a real NodeManager on a spindle. **It ran on a busy machine**, on four cores of its own, at loads of 38 to 68.
+The job's time runs from the creation of `job.log` to `ended_millis` in `result`.
+
+| Seconds | f8a86fc8 | 907b1219 |
+|---|---|---|
+| The job | 51.8, 49.1, 47.5 | 49.8, 51.5, 49.2 |
+| Its slowest reducer | 12.2, 12.1, 12.8 | 11.4, 11.5, 12.4 |
+| Fetching, summed over the reducers | 40.8, 36.2, 41.5 | 36.1, 45.0, 43.0 |
+
+By the medians the job takes 1% longer and its fetching 5% longer, and the runs of either commit differ by more. Every sort was right, and no fetch or task failed.
+
 ## Not measured
 
-- Anything after 06b4b48c. That includes 2d622c2f, which changes how cached table reads wait, and cf1a624b, which changes how the agent meters fetches.
-- The night with tables, and simulated nights of 240 hosts or more.
-- Real Spark, MapReduce or Tez jobs, the demo included.
-- Fetches that wait for a real disk, kernel routers, and separate machines.
+- Anything after 907b1219, and storms and large blocks after 06b4b48c.
+- The night with tables at its full size, where the disks set the pace, and simulated nights of 240 hosts or more.
+- Tez, the demo, and MapReduce on an idle machine or with small blocks.
+- Physical disks, kernel routers, and separate machines.
 - Joining, and storms on 10,000 hosts.
