@@ -218,9 +218,7 @@ A fourth model that wrote none of the changes read the diff of tests and of the 
 Twenty-seven classes with new or changed tests ran once each, with no privileges, on two cores that other work shared, at loads of 80 to 180. None failed, and the cases that need root were skipped.
 `PassingFaultsIT`, `CrowdIT`, `InstallFaultsIT`, `StatusServerTest`, `RelayTest` and the hook's `HadoopIT` were only read. Reading found three hazards:
 
-- `MarkExpiryTest` counts from when `kill` returns, but a JVM's threads run on until one of them has had a core to take the signal.
 - `MissingFilesIT` asks again after a lapse, but not after one in the few milliseconds before it removes a file.
-- The `long` sweep of `RandomNightsTest` draws 2,000 nights, and about one in 500 is known to fail.
 
 ### The closing check's judge
 

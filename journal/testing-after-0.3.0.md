@@ -6,6 +6,7 @@ They made 22 finds, and none gave a job a wrong byte or answer. Most causes come
 Other models then tested the first fixes, at commit 22f61117. They made nine more finds, of which the fixes had caused eight. Tests of the fixes to joining, `install`, `estimate` and the marks, at 2cc118c1, made 13 more, and a test of the hook at cf1a624b made three. One more was in [a fix that was not merged](bugs/far-leader-reelected-keeps-office.md).
 
 Three more models tested commit 6c90e239: one kept [a record of clients' requests](#the-record-of-clients-requests), one followed the manual, and one gave the core passing faults. They made 3, 7 and 12 finds. One of those failed a real job.
+Five others tested the fixes that followed, and made 25 finds, nearly all of which those fixes had caused. One gave [wrong bytes to a client with its retries off](bugs/refused-chunk-shifts-later-blocks.md).
 
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
@@ -92,6 +93,14 @@ None of these has been shown to be a bug, or ruled out.
 | An agent that starts as `localhost` joins again under that name | Seen once |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A held connection gets no sign of life while its thread sends others' blocks that are not held | Read |
+| A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
+| A leader handed over just after its first snapshot, on four cores | Seen once |
+| Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |
+| With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
+| With the site's certificates, a moved and renamed host did not restart to join again | Seen once |
+| `verdict` judges only the shuffle that waited longest, so a sequential one can hide one that seeks | Read |
+| Ending one connection's mark ends that of another host's connection from the same port number | Read |
+| A Spark that lacks `isBufferMaterializedOnNext` may now be left alone by the hook | Read |
 
 After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
 
@@ -102,7 +111,7 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 | The core | The limits of 8 and 48 MiB, exceptions in the planner, faults of reporters, and memory at 2,400 hosts |
 | The connectors | Kerberos, and Log4j 1 |
 | The operator's tools | The snapshots of 32c34be and 9b87c53a, mixed releases of reporters, `install` beside a real NodeManager, `doctor`'s fixes for marks, expiry and Hadoop's timeouts, `up` with Hadoop, and Kubernetes with jobs |
-| The fixes | No record of clients' requests has been checked since 6c90e239. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
+| The fixes | No record of clients' requests has been checked since 6c90e239, and no second model has tested the fixes after 6bbe1522. Silent relays, a full ledger, a woken leader, overload and the new limits on memory were tested only by their authors. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:
 
