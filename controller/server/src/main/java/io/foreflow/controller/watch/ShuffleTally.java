@@ -166,8 +166,15 @@ final class ShuffleTally {
         }
         long unheardMillis = known == null ? 0 : nowMillis - known.heardMillis;
         ShuffleReport.Builder news = report.toBuilder().clearFetchingAgeMillis();
-        report.getFetchingAgeMillisList().forEach(age -> news.addFetchingAgeMillis(Math.min(age, unheardMillis)));
-        return news.build();
+        List<Long> ages = report.getFetchingAgeMillisList();
+        for (int end = 1; end < ages.size(); end += 2) {
+            if (ages.get(end) < unheardMillis) {
+                news.addFetchingAgeMillis(Math.min(ages.get(end - 1), unheardMillis))
+                        .addFetchingAgeMillis(ages.get(end));
+            }
+        }
+        // With no spells, a first fetch would stand for one that has lasted since.
+        return (news.getFetchingAgeMillisCount() == 0 ? news.clearFirstFetchAgeMillis() : news).build();
     }
 
     long firstSeenMillis() {

@@ -510,7 +510,7 @@ class StoriesTest {
                 nowMillis);
 
         assertThat(Measured.fetchingSeconds(List.of(story().measured()))).isEqualTo(1);
-        assertThat(news.getInherited(0).getFetchingAgeMillisList()).containsExactly(700L, 700L);
+        assertThat(news.getInherited(0).getFetchingAgeMillisList()).isEmpty();
     }
 
     private void fetchWhileHostOneIsAway() {
