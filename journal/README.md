@@ -174,6 +174,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Twins](twins.md) | Play the same faults on real servers with and without the hook | Found that a failed read-ahead slowed later reads |
 | [The scheduler's loosened tests](loosened-scheduler-tests.md) | Try their earlier limits again | One of five is restored |
 | [Weakened promises and tests](weakened-promises-and-tests.md) | Restore each, or show that it fails | A line for each |
+| [Old kinds in new code](old-kinds-in-new-code.md) | Ask of each kind of old bug whether the new parts can have it | Found two faults in reading saved files |
 | [The promises of fallback](promises-of-fallback.md) | Hold every packet to 200 ms and its epoch again | Restored, but for a clock that stops |
 | [Passing faults](passing-faults.md) | Give each kind of node each fault that passes | All 63 were over within a minute |
 | [Testing after 0.3.0](testing-after-0.3.0.md) | Try the untried parts on real processes, and then the fixes | The finds, the leads and what was not reached |

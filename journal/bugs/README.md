@@ -520,6 +520,9 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Fetches were held for over a minute at disks with little work](stopped-readers-held-past-the-minute.md)
 - [On Btrfs and ZFS, reading ahead starved other readers](uncounted-disks-starve-other-readers.md)
 - [A tenant with one large job got more than its share](lumps-cost-a-tenant-less.md)
+- [On Btrfs, pauses for nobody made a shuffle slower than plain Spark](btrfs-pauses-lose-to-plain.md)
+- [A hung disk stops other disks' fetches once the hook's lease has lapsed](hung-disk-stalls-handler-at-once.md)
+- [A paused reader's request was let go to a hung disk](paused-reader-passes-hung-disk-on.md)
 
 ### Finding and following fetches
 
@@ -560,6 +563,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A retired host's connections stayed marked](retired-host-stays-marked.md)
 - [Each short connection found a dead path for itself](short-connections-retry-dead-path.md)
 - [Taking a mark off lost the site's own DSCP](unmarking-loses-sites-dscp.md)
+- [Beside a weak link that is seldom full, paths settle late](seldom-full-link-settles-late.md)
 
 ### Controllers and relays
 
@@ -586,6 +590,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Overload of over 2 s fed itself](overload-feeds-itself.md)
 - [Pieces of a snapshot were sent more than once](snapshot-pieces-sent-twice.md)
 - [Leaders passed office to and fro during an upgrade](upgrade-passes-office-round.md)
+- [Slow disks excused a leader that was too far from its agents](far-leader-excused-by-disks.md)
 
 ### Joining and access
 
@@ -622,6 +627,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A restore locked out a reinstalled host](restore-locks-out-reinstalled-host.md)
 - [A stranger who joined just after the log was lost stayed](stranger-stays-after-lost-log.md)
 - [An agent that hung while joining was never replaced](watchdog-fed-in-hung-join.md)
+- [A new cluster reported a loss of the trial's ledger](bookmark-outlives-its-cluster.md)
+- [A token that was saved as UTF-16 was refused](token-saved-as-utf-16.md)
 
 ### Forecasts and reports
 
@@ -670,6 +677,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A stream that had been tried the day before counted as a batch job](tried-stream-joins-the-batch.md)
 - [`estimate` denied the seeks of jobs with many short-lived executors](estimate-excuses-many-executors.md)
 - [Each restart of an agent added to an ended job's fetching](retold-spells-inflate-fetching.md)
+- [On crowded cores, the live page called a healthy disk slow](crowded-cores-blame-a-disk.md)
+- [In the lab, the live page had other names than the scenario](lab-page-misnames-hosts.md)
 
 ### Installing and operating
 
@@ -714,3 +723,6 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A passing fault of the state disk undid an operator's mode](saved-mode-lost-to-passing-fault.md)
 - [`status` printed a foreign server's reply as hexadecimal](status-dumps-foreign-answer.md)
 - [A trial's mode lasted into the next cluster](trial-mode-outlives-its-cluster.md)
+- [`install` undid pass-through after a change of the authority](install-drops-mode-after-authority-change.md)
+- [`install` misread settings that the agent accepts](install-misreads-settings.md)
+- [An upgrade replaced links by copies](upgrade-replaces-linked-files.md)

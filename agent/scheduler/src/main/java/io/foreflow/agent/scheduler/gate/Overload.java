@@ -38,11 +38,11 @@ public final class Overload {
     }
 
     public boolean keeps(Read read, long nowNanos) {
-        if (read.connection.isStuck(nowNanos)) {
-            return false;
-        } else if (seemsHung(nowNanos)) {
-            // It would stop the connection's other fetches.
+        if (seemsHung(nowNanos)) {
+            // It would stop the server's thread, which other fetches share.
             return true;
+        } else if (read.connection.isStuck(nowNanos)) {
+            return false;
         }
         return workNanos >= LITTLE_NANOS
                 && ((wasSwamped && swampedNanos - read.arrivedNanos >= 0)

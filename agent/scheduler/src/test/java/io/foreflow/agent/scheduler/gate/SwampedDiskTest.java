@@ -128,6 +128,21 @@ class SwampedDiskTest {
         host.scheduler.started(pull, host.nowNanos);
     }
 
+    @Test
+    void aStoppedReadersFetchGoesToAHungDiskNoSoonerThanOthers() {
+        host.disks.of(0).hung = true;
+        ask(20, 1, MB);
+        run(1);
+        Reader paused = host.new Reader(FAST);
+        paused.ask(host.write(1, 1, 1, at -> 10_000 * MB), 0);
+        Pull held = paused.ask(host.write(2, 0, 1000, at -> MB), 0);
+        run(1);
+        paused.bytesPerSecond = 0;
+        host.run(58.5);
+
+        assertThat(held.isReleased()).isFalse();
+    }
+
     private void ask(int connections, int blocksEach, long blockBytes) {
         MapOutput output = host.write(0, 0, connections * blocksEach, at -> blockBytes);
         List<Reader> readers = IntStream.range(0, connections)
