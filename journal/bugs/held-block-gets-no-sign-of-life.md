@@ -4,6 +4,6 @@
 
 **Cause.** Since that fix, the signs of life are the block's first bytes, which come from that disk.
 
-**Fix.** None. That fix stays, since the bug before it failed jobs with default settings. Chunked encoding would mend both, and has not been built. It is a [known issue](../../docs/known-issues.md).
+**Fix.** None. That fix stays, since the bug before it failed jobs with default settings. Chunked encoding mended both, but [can run a Tez task out of memory](../chunked-signs-of-life.md). It is a [known issue](../../docs/known-issues.md).
 
 **Test.** `GateTest.aHeldMapGetsASignOfLifeWhileItsDiskStalls`, which is expected to fail.
