@@ -95,6 +95,7 @@ None of these has been shown to be a bug, or ruled out.
 | A held connection gets no sign of life while its thread sends others' blocks that are not held | Read |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
 | A leader handed over just after its first snapshot, on four cores | Seen once |
+| An agent that restarted with a refused key logged no cause for 35 s | Seen twice |
 | Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |
 | With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
 | With the site's certificates, a moved and renamed host did not restart to join again | Seen once |

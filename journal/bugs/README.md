@@ -629,6 +629,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [An agent that hung while joining was never replaced](watchdog-fed-in-hung-join.md)
 - [A new cluster reported a loss of the trial's ledger](bookmark-outlives-its-cluster.md)
 - [A token that was saved as UTF-16 was refused](token-saved-as-utf-16.md)
+- [An agent wrote back a key that the operator had deleted](agent-writes-back-shut-out-key.md)
+- [A newer authority passed office to a replica that reached no host](newer-authority-passes-office-round.md)
 
 ### Forecasts and reports
 
