@@ -110,6 +110,10 @@ class ChartIT {
         InetAddress early = InetAddress.getByName("192.0.2.1");
         InetAddress late = InetAddress.getByName("192.0.2.2");
         runPod("early", "spark-role=executor", "n1", early.getHostAddress());
+        await().untilAsserted(() -> assertThat(cluster.run("kubectl get endpointslices --namespace jobs"))
+                .contains(early.getHostAddress()));
+        // The API server's cache of slices is now older than the store's last change.
+        cluster.run("kubectl create configmap unrelated");
         try (PodAddresses addresses = new PodAddresses();
                 PodAddresses refused = new PodAddresses()) {
             addresses.follow(cluster.as("ff-agent"));

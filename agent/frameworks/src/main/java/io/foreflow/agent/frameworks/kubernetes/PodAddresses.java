@@ -27,9 +27,12 @@ public final class PodAddresses implements AutoCloseable {
     private static final int WATCH_SECONDS = 600;
     private static final int PATIENCE_SECONDS = 5;
 
-    /** A watch that names no version begins with every slice that there is. */
+    /**
+     * Version 0 begins with every slice in the API server's cache. With no version, a watch is refused while that cache is
+     * behind any change in the cluster, which with an older etcd lasts until a slice changes.
+     */
     private static final String WATCH = "/apis/discovery.k8s.io/v1/endpointslices?watch=true"
-            + "&labelSelector=foreflow.io/executors&timeoutSeconds=" + WATCH_SECONDS;
+            + "&resourceVersion=0&labelSelector=foreflow.io/executors&timeoutSeconds=" + WATCH_SECONDS;
 
     private final ScheduledExecutorService watcher = Chores.thread("pod-addresses");
 
