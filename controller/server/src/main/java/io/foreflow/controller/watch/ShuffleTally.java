@@ -111,7 +111,7 @@ final class ShuffleTally {
         Part part = note(host, report.getIncarnation(), report, nowMillis);
         Part latest = parts.get(host);
         boolean isLatest = latest == null || latest.run().equals(part.run());
-        Part known = isLatest ? latest : earlier.get(part.run());
+        Part known = partOf(part.run());
         if (known == null || part.traffic.totalBytes() > known.traffic.totalBytes()) {
             if (isLatest) {
                 parts.put(host, part);
@@ -119,6 +119,11 @@ final class ShuffleTally {
                 earlier.put(part.run(), part);
             }
         }
+    }
+
+    private @Nullable Part partOf(AgentRun run) {
+        Part latest = parts.get(run.host);
+        return latest != null && latest.run().equals(run) ? latest : earlier.get(run);
     }
 
     private Part note(int host, long incarnation, ShuffleReport report, long nowMillis) {
@@ -158,9 +163,7 @@ final class ShuffleTally {
 
     /** The report, less the fetching that it tells again. That would be dated a little differently, and so count twice. */
     ShuffleReport newsIn(int host, long incarnation, ShuffleReport report, long nowMillis) {
-        AgentRun run = new AgentRun(host, incarnation, report.getLife());
-        Part latest = parts.get(host);
-        Part known = latest != null && latest.run().equals(run) ? latest : earlier.get(run);
+        Part known = partOf(new AgentRun(host, incarnation, report.getLife()));
         if (report.getFetchingAgeMillisCount() == 0 || (known == null && !closed)) {
             return report;
         }

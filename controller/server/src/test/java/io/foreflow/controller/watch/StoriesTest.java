@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
+import io.foreflow.common.status.Spells;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.watch.ShuffleStory.State;
 import io.foreflow.wire.AgentReport;
@@ -511,6 +512,21 @@ class StoriesTest {
 
         assertThat(Measured.fetchingSeconds(List.of(story().measured()))).isEqualTo(1);
         assertThat(news.getInherited(0).getFetchingAgeMillisList()).isEmpty();
+    }
+
+    @Test
+    void aThousandSpellsThatAreToldAgainKeepTheirSum() {
+        Spells agents = Spells.keepingSum(256);
+        ShuffleReport.Builder shuffle = fetched(TrafficCounts.newBuilder().setManagedBytes(600));
+        for (int spell = 0; spell < 1000; spell++) {
+            agents.add(nowMillis, nowMillis + 10);
+            nowMillis += 1000;
+            report(0, 1, shuffle.clone().addAllFetchingAgeMillis(List.of(1000L, 990L)));
+        }
+
+        report(0, 1, shuffle.addAllFetchingAgeMillis(agents.ages(nowMillis)));
+
+        assertThat(Measured.fetchingSeconds(List.of(story().measured()))).isEqualTo(10);
     }
 
     private void fetchWhileHostOneIsAway() {
