@@ -16,6 +16,12 @@ public final class Json {
     public static final ObjectMapper MAPPER =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
+    private static final ObjectMapper ANSWERS = MAPPER.copy();
+
+    static {
+        ANSWERS.configOverride(List.class).setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
+    }
+
     private Json() {}
 
     /**
@@ -23,9 +29,7 @@ public final class Json {
      * both ways has been reshaped and would be misread, so it is refused.
      */
     public static <T> T readAnswer(String answer, TypeReference<T> type) throws JsonProcessingException {
-        ObjectMapper mapper = MAPPER.copy();
-        mapper.configOverride(List.class).setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
-        ObjectReader reader = mapper.readerFor(type);
+        ObjectReader reader = ANSWERS.readerFor(type);
         try {
             return reader.readValue(answer);
         } catch (UnrecognizedPropertyException e) {
