@@ -99,7 +99,6 @@ None of these has been shown to be a bug, or ruled out.
 | Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |
 | With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
 | With the site's certificates, a moved and renamed host did not restart to join again | Seen once |
-| `verdict` judges only the shuffle that waited longest, so a sequential one can hide one that seeks | Read |
 | Ending one connection's mark ends that of another host's connection from the same port number | Read |
 | A Spark that lacks `isBufferMaterializedOnNext` may now be left alone by the hook | Read |
 

@@ -2,8 +2,8 @@ package io.foreflow.agent.admin;
 
 import static io.foreflow.agent.measure.Observation.NOTABLE_SHARE;
 
+import io.foreflow.agent.measure.Finding;
 import io.foreflow.agent.measure.Observation.Summary;
-import io.foreflow.agent.measure.Observation.Waited;
 import io.foreflow.common.settings.Size;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,38 +17,6 @@ import java.util.function.ToLongFunction;
 final class Verdict {
     /** Less is a trial run of the set-up, and says nothing of the disks. */
     private static final long ENOUGH_BYTES = 100_000_000;
-    /** Shuffles that waited this long in all matter, however many bytes others fetched. */
-    private static final double LONG_WAIT_S = 600;
-
-    /** Reads of under this share of the fetched bytes may take long behind writes, but are not the shuffle's. */
-    private static final double STRAY_READS_SHARE = 0.01;
-    /** About what a hard disk gives when it never seeks, which is all that Foreflow can get from one. */
-    private static final long SEQUENTIAL_BYTES_PER_SECOND = 120_000_000;
-
-    /** An array or a cloud volume that gives more than that may still seek, if its reads are shorter and slower than these. */
-    private static final long SHORT_READ_BYTES = 250_000;
-
-    private static final double SLOW_READ_S = 0.004;
-
-    /** What one host shows, from the weakest case for Foreflow to the strongest. */
-    private enum Finding {
-        IN_MEMORY("do not adopt Foreflow for this work. Its shuffles are served from memory."),
-        NO_WAIT("do not adopt Foreflow for these disks. Fetches hardly wait for them."),
-        NO_SEEKS("do not adopt Foreflow for these disks. They are not slowed by seeks."),
-        OTHERS_READ("none yet. Most of the fetched bytes came from memory, and the disks were also reading between"
-                + " fetches, so their reads may be other work's. Observe a larger job, or a quieter host."),
-        SHORT_READS(
-                "try active mode, and compare the same job's time. These devices are faster than a hard disk, but their"
-                        + " reads are short and slow, as when an array's disks seek or a volume is at its limit of operations."),
-        SLOW_DISKS("try active mode, and compare the same job's time. While fetches wait, these disks give less than a"
-                + " hard disk that does not seek.");
-
-        final String advice;
-
-        Finding(String advice) {
-            this.advice = advice;
-        }
-    }
 
     /** {@code seen} is of one shuffle if that is named, and otherwise the same as {@code whole}. */
     private record Host(String name, Summary whole, Summary seen, Optional<String> shuffle) {
@@ -58,31 +26,14 @@ final class Verdict {
 
         /** A day of a stream's quick fetches must not hide that the night's batch waits. */
         Host atItsStrongest() {
-            Waited waited = whole.waited();
-            if (waited == null
-                    || ((double) waited.fetchedBytes() < NOTABLE_SHARE * (double) whole.fetchedBytes()
-                            && waited.diskWaitS() < LONG_WAIT_S)
-                    || whole.foundCached()) {
-                return this;
-            }
-            Host byShuffle = new Host(name, whole, waited.longest(), Optional.of(waited.longestName()));
-            return byShuffle.finding().compareTo(finding()) > 0 ? byShuffle : this;
+            return whole.strongestWaited()
+                    .filter(waited -> !whole.foundCached() && waited.finding().compareTo(finding()) > 0)
+                    .map(waited -> new Host(name, whole, waited.longest(), Optional.of(waited.longestName())))
+                    .orElse(this);
         }
 
         Finding finding() {
-            double readShare = (double) seen.readBytes() / (double) seen.fetchedBytes();
-            if (readShare < STRAY_READS_SHARE || seen.foundCached()) {
-                return Finding.IN_MEMORY;
-            } else if (!seen.waitedNotably()) {
-                return Finding.NO_WAIT;
-            } else if (seen.diskBytesPerSecond() >= SEQUENTIAL_BYTES_PER_SECOND) {
-                return seen.bytesPerRead() < SHORT_READ_BYTES && seen.secondsPerRead() > SLOW_READ_S
-                        ? Finding.SHORT_READS
-                        : Finding.NO_SEEKS;
-            }
-            return readShare < 0.5 && 2 * seen.quietReadingShare() >= seen.readingShare()
-                    ? Finding.OTHERS_READ
-                    : Finding.SLOW_DISKS;
+            return Finding.of(seen);
         }
     }
 

@@ -5,6 +5,7 @@ import io.foreflow.agent.measure.Usage.Period;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -21,6 +22,9 @@ public final class Observation {
     /** Under this share of the time or the bytes, a thing is not worth a new service. */
     public static final double NOTABLE_SHARE = 0.1;
 
+    /** Shuffles that waited this long in all matter, however many bytes others fetched. */
+    private static final double LONG_WAIT_S = 600;
+
     /**
      * What {@code /api/verdict} answers. Times are the clock's, however many reducers waited at once.
      *
@@ -36,7 +40,7 @@ public final class Observation {
      * @param foundCached whether samples showed the shuffles to be in memory before they were fetched
      * @param uncounted the directories whose reads no device counts
      * @param untimed whether some fetches were known only once they had ended, so that all reading meanwhile counts as a wait
-     * @param waited null if no shuffle did, or the agent does not tell
+     * @param waited one for each finding, the strongest first
      */
     public record Summary(
             long fetchedBytes,
@@ -53,19 +57,37 @@ public final class Observation {
             boolean foundCached,
             List<String> uncounted,
             boolean untimed,
-            @Nullable Waited waited) {
+            List<Waited> waited) {
         public boolean waitedNotably() {
             return diskWaitS >= NOTABLE_SHARE * inUseS;
+        }
+
+        /** The strongest case that enough bytes or waiting bear out, together with any stronger. */
+        public Optional<Waited> strongestWaited() {
+            long bytes = 0;
+            double waitS = 0;
+            for (Waited alike : waited) {
+                bytes += alike.fetchedBytes;
+                waitS += alike.diskWaitS;
+                if ((double) bytes >= NOTABLE_SHARE * (double) fetchedBytes || waitS >= LONG_WAIT_S) {
+                    return Optional.of(alike);
+                }
+            }
+            return Optional.empty();
         }
     }
 
     /**
-     * The shuffles that waited for the disks for a notable share of their own time.
+     * The shuffles with one finding that waited for the disks for a notable share of their own time.
      *
      * @param diskWaitS added up, though they may have overlapped
      * @param longest the figures of the one that waited the longest, by itself
      */
     public record Waited(long fetchedBytes, double diskWaitS, String longestName, Summary longest) {
+        public Finding finding() {
+            return Finding.of(longest);
+        }
+
         Waited plus(Waited more) {
             Waited longer = more.longest.diskWaitS > longest.diskWaitS ? more : this;
             return new Waited(
@@ -118,8 +140,7 @@ public final class Observation {
     }
 
     public Summary summary() {
-        return all.summary(
-                unknownBytes, cache.foundCached(), uncounted, shuffles.found().orElse(null));
+        return all.summary(unknownBytes, cache.foundCached(), uncounted, shuffles.found());
     }
 
     void endPeriod(Devices.Reading disks) {

@@ -3,7 +3,6 @@ package io.foreflow.agent.measure;
 import io.foreflow.agent.measure.Observation.Summary;
 import io.foreflow.agent.measure.Observation.Waited;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Adds up observed fetches, of a host or of one shuffle, and what the disks did meanwhile. */
 final class Usage {
@@ -109,10 +108,10 @@ final class Usage {
 
     /** With nothing that only the whole host has. */
     Summary summary() {
-        return summary(0, false, List.of(), null);
+        return summary(0, false, List.of(), List.of());
     }
 
-    Summary summary(long unknownBytes, boolean foundCached, List<String> uncounted, @Nullable Waited waited) {
+    Summary summary(long unknownBytes, boolean foundCached, List<String> uncounted, List<Waited> waited) {
         return new Summary(
                 fetchedBytes,
                 unknownBytes,

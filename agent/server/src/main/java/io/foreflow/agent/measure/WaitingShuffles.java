@@ -7,8 +7,9 @@ import io.foreflow.agent.measure.Usage.Period;
 import io.foreflow.common.model.Shuffle;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the observed shuffles that waited for the disks, each by its own time, which other fetches do not lengthen. */
@@ -17,7 +18,7 @@ final class WaitingShuffles {
     private static final long TRICKLE_BYTES = 10_000;
 
     private final Map<String, Usage> inUse = new HashMap<>();
-    private Optional<Waited> ended = Optional.empty();
+    private List<Waited> ended = List.of();
 
     /** Takes the period's fetches by the names of their shuffles. */
     void add(Period period, Map<String, Fetches> fetched) {
@@ -36,7 +37,7 @@ final class WaitingShuffles {
         inUse.values().removeIf(WaitingShuffles::hasEnded);
     }
 
-    Optional<Waited> found() {
+    List<Waited> found() {
         return withEnded(inUse.entrySet().stream());
     }
 
@@ -53,12 +54,17 @@ final class WaitingShuffles {
         return usage.sinceFetchS() >= Usage.IDLE_S;
     }
 
-    private Optional<Waited> withEnded(Stream<Map.Entry<String, Usage>> shuffles) {
+    private List<Waited> withEnded(Stream<Map.Entry<String, Usage>> shuffles) {
         Stream<Waited> each = shuffles.map(shuffle -> {
                     Summary seen = shuffle.getValue().summary();
                     return new Waited(seen.fetchedBytes(), seen.diskWaitS(), shuffle.getKey(), seen);
                 })
                 .filter(shuffle -> shuffle.longest().waitedNotably());
-        return Stream.concat(ended.stream(), each).reduce(Waited::plus);
+        return Stream.concat(ended.stream(), each)
+                .collect(Collectors.toMap(Waited::finding, one -> one, Waited::plus))
+                .values()
+                .stream()
+                .sorted(Comparator.comparing(Waited::finding).reversed())
+                .toList();
     }
 }

@@ -13,9 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class VerdictTest {
     private static final long MB = 1_000_000;
     private static final Summary CACHED =
-            new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, MB, 0.005, false, List.of(), false, null);
-    private static final Summary SEEKING =
-            new Summary(4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), false, null);
+            new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, MB, 0.005, false, List.of(), false, List.of());
+    private static final Summary SEEKING = new Summary(
+            4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), false, List.of());
 
     @ParameterizedTest
     @CsvSource({
@@ -45,15 +45,15 @@ class VerdictTest {
                 false,
                 List.of(),
                 false,
-                null);
+                List.of());
 
         assertThat(Verdict.of(Map.of("a", seen))).last().asString().contains(verdict);
     }
 
     @Test
     void anotherReaderThatKeepsTheDisksSlowIsNoReasonToManageACachedShuffle() {
-        Summary seen =
-                new Summary(4000 * MB, 0, 100, 90, 0, 3000 * MB, 30 * MB, 1, 0, MB, 0.03, true, List.of(), false, null);
+        Summary seen = new Summary(
+                4000 * MB, 0, 100, 90, 0, 3000 * MB, 30 * MB, 1, 0, MB, 0.03, true, List.of(), false, List.of());
 
         assertThat(said(Map.of("a", seen)))
                 .contains("served from memory", "other work's")
@@ -82,7 +82,7 @@ class VerdictTest {
                 false,
                 List.of(),
                 false,
-                null);
+                List.of());
 
         assertThat(said(Map.of("a", seen))).contains(verdict);
     }
@@ -95,7 +95,7 @@ class VerdictTest {
     @Test
     void judgesByTheSlowHostThoughAFastOneWasWaitedForLonger() {
         Summary flash = new Summary(
-                40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, MB, 0.005, false, List.of(), false, null);
+                40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, MB, 0.005, false, List.of(), false, List.of());
 
         assertThat(said(Map.of("a", CACHED, "b", SEEKING, "c", flash)))
                 .contains(
@@ -105,7 +105,7 @@ class VerdictTest {
     @Test
     void doesNotJudgeByAHostThatServedNextToNothing() {
         Summary scanning =
-                new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, MB, 0.005, false, List.of(), false, null);
+                new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, MB, 0.005, false, List.of(), false, List.of());
 
         assertThat(said(Map.of("a", CACHED, "b", scanning))).contains("served from memory");
     }
@@ -113,7 +113,7 @@ class VerdictTest {
     @Test
     void saysWhatItLeftOut() {
         Summary zfs = new Summary(
-                4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, MB, 0.005, false, List.of("/tank"), false, null);
+                4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, MB, 0.005, false, List.of("/tank"), false, List.of());
 
         assertThat(said(Map.of("a", zfs)))
                 .contains("900 MB that they could not match", "/tank on a", "Verdict: none.")
@@ -123,7 +123,7 @@ class VerdictTest {
     @Test
     void saysThatALogShowsNoWaits() {
         Summary logged = new Summary(
-                4000 * MB, 0, 100, 50, 0, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), true, null);
+                4000 * MB, 0, 100, 50, 0, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), true, List.of());
 
         assertThat(said(Map.of("a", logged))).contains("shows no waits", "try active");
         assertThat(said(Map.of("a", SEEKING))).doesNotContain("shows no waits");
@@ -148,10 +148,39 @@ class VerdictTest {
                 false,
                 List.of(),
                 false,
-                waited);
+                List.of(waited));
 
         assertThat(Verdict.of(Map.of("a", day))).last().asString().contains(verdict);
         assertThat(said(Map.of("a", day)).contains("of shuffle batch/3")).isEqualTo(verdict.equals("try active"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20000, try active", "400000, not slowed by seeks"})
+    void shufflesThatSeekMakeTheCaseBesideSequentialOnesUnlessTheyAreFew(long sequentialMb, String verdict) {
+        long bytes = sequentialMb * MB;
+        Summary sequential = new Summary(
+                bytes, 0, 900, 800, 0, bytes, 150 * MB, 1, 0, MB, 0.005, false, List.of(), false, List.of());
+        List<Waited> waited = List.of(
+                new Waited(SEEKING.fetchedBytes(), 50, "join/0", SEEKING),
+                new Waited(bytes, 800, "sort/0", sequential));
+        Summary day = new Summary(
+                bytes + SEEKING.fetchedBytes(),
+                0,
+                86_400,
+                850,
+                0,
+                bytes,
+                140 * MB,
+                0.1,
+                0,
+                MB,
+                0.005,
+                false,
+                List.of(),
+                false,
+                waited);
+
+        assertThat(Verdict.of(Map.of("a", day))).last().asString().contains(verdict);
     }
 
     private static String said(Map<String, Summary> byHost) {

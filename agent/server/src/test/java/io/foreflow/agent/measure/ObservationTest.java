@@ -2,6 +2,7 @@ package io.foreflow.agent.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.model.Block;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -73,7 +73,8 @@ class ObservationTest {
                 .usingRecursiveComparison()
                 .ignoringFields("waited")
                 .isEqualTo(new Observation.Summary(
-                        200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, MB, 0.05, false, List.of(), false, null));
+                        200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, MB, 0.05, false, List.of(), false,
+                        List.of()));
     }
 
     @Test
@@ -210,11 +211,27 @@ class ObservationTest {
             pass(30, 0, 0);
         }
 
-        assertThat(observation.summary().waited()).isNull();
+        assertThat(observation.summary().waited()).isEmpty();
+    }
+
+    @Test
+    void aShuffleThatSeeksIsToldOfThoughASequentialOneWaitedLonger() {
+        FetchTiming sequential = ask(Shuffle.of("sort", 0), 0);
+        pass(20, 3000 * MB, 20_000);
+        sequential.ended(3000 * MB, false, nowNanos);
+        stream(0);
+        FetchTiming seeking = ask(0);
+        pass(10, 400 * MB, 10_000);
+        seeking.ended(400 * MB, false, nowNanos);
+        stream(1000);
+
+        assertThat(observation.summary().waited())
+                .extracting(Observation.Waited::longestName, Observation.Waited::finding)
+                .containsExactly(tuple("app/0", Finding.SLOW_DISKS), tuple("sort/0", Finding.NO_SEEKS));
     }
 
     private Observation.Waited waited() {
-        return Objects.requireNonNull(observation.summary().waited());
+        return assertThat(observation.summary().waited()).singleElement().actual();
     }
 
     private void stream(int firstBatch) {
