@@ -98,6 +98,14 @@ public interface HostScheduler extends Observer, Guidance {
      */
     default void sentEarlier(List<Block> blocks, long nowNanos) {}
 
+    /** The transfers that a successor could not find again, since files do not show whether they have been read. */
+    default List<UnboundOutput> unbound() {
+        return List.of();
+    }
+
+    /** Takes a predecessor's {@link #unbound} transfers, and announces them as it is told of their outputs. */
+    default void inherit(List<UnboundOutput> outputs) {}
+
     /** The request has arrived, though others may be ahead of it on its connection. */
     void requested(Fetch fetch, long nowNanos);
 

@@ -243,6 +243,16 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public List<UnboundOutput> unbound() {
+        return announcements.unboundAmong(inventory.outputs());
+    }
+
+    @Override
+    public void inherit(List<UnboundOutput> outputs) {
+        announcements.inherit(outputs);
+    }
+
+    @Override
     public void requested(Fetch fetch, long nowNanos) {
         MapOutput file = fetch.block().output();
         LocalOutput output = inventory.find(file);

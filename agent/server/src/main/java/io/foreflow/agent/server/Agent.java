@@ -1,5 +1,7 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.common.net.ListenException;
+import io.foreflow.agent.scheduler.UnboundOutput;
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.hooks.AgentUser;
@@ -176,6 +178,8 @@ final class Agent {
         config.gateway()
                 .ifPresent(left -> LOG.error("{}. Fix: {}", AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         Problems problems = new Problems();
+        List<UnboundOutput> inherited = state.map(Handover::new).map(Handover::take).orElse(List.of());
+        loop.execute(() -> session.scheduler().inherit(inherited));
         problems.keepTrying("The saved mode is ignored", operatorMode::restore);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
         problems.keepTrying(
@@ -191,7 +195,7 @@ final class Agent {
         serviceLog.ifPresent(ServiceLog::follow);
         problems.watch("The service's log cannot be read", () -> serviceLog.flatMap(ServiceLog::problem));
         relay.follow(config, cluster.first());
-        cluster.follow(network, control::guide, this::follow, problems);
+        cluster.follow(network, control::guide, this::follow, this::restart, problems);
         problems.watch(HostScheduler.FAILURE, session.guard()::problem);
         statusServer
                 .healthUnless(loop, this::problem)
@@ -233,6 +237,11 @@ final class Agent {
 
     EventLoop loop() {
         return loop;
+    }
+
+    private void restart() {
+        state.map(Handover::new).ifPresent(next -> next.leave(loop.submit(() -> session.scheduler().unbound())));
+        System.exit(ListenException.TRY_AGAIN);
     }
 
     /** Returns the mode that it starts in. */

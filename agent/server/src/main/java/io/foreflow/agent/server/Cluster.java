@@ -49,11 +49,11 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
                 : ControllerAccess.summarise(topology);
     }
 
-    /** Call it before the agent opens a port. The listener is called on a thread of its own. */
-    void follow(Network network, IntSupplier guide, Consumer<Topology> changed, Problems problems) {
+    /** Call it before the agent opens a port. The listeners are called on threads of their own. */
+    void follow(Network network, IntSupplier guide, Consumer<Topology> changed, Runnable restart, Problems problems) {
         if (enrolment.isPresent()) {
             RosterWatch watch =
-                    enrolment.get().follow(network, guide, changed, () -> System.exit(ListenException.TRY_AGAIN));
+                    enrolment.get().follow(network, guide, changed, restart);
             problems.watch("This host cannot stay in the cluster", watch::refusal);
         } else {
             RosterWatch.start(network, config.controllers(), guide);

@@ -152,8 +152,7 @@ class LostRosterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an agent takes another number only by a restart", withExceptions = AssertionError.class)
-    void aForgottenHostWhoseNumberANewHostHasTakenRunsOnToo() throws Exception {
+    void aForgottenHostWhoseNumberANewHostHasTakenRestartsAsAnother() throws Exception {
         cluster.join("b").vanish();
         cluster.loseLog();
         cluster.start("").join("new");
@@ -161,6 +160,8 @@ class LostRosterTest {
 
         patiently().until(() -> second.restarts.get() > 0 || second.isLeased());
 
-        assertThat(second.restarts).hasValue(0);
+        assertThat(second.restarts).hasPositiveValue();
+        assertThat(second.sessions).hasValue(0);
+        assertThat(second.files.number()).isEqualTo(1);
     }
 }

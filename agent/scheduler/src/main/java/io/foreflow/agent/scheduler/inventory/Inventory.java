@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler.inventory;
 
+import java.util.stream.Stream;
 import io.foreflow.agent.scheduler.budget.Chore;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.wire.Demand;
@@ -47,6 +48,10 @@ public final class Inventory {
 
     public @Nullable LocalOutput find(MapOutput file) {
         return outputs.get(file);
+    }
+
+    public Stream<LocalOutput> outputs() {
+        return outputs.values().stream();
     }
 
     public @Nullable LocalShuffle shuffle(long key) {

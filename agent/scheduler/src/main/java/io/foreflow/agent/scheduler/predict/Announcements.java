@@ -1,5 +1,9 @@
 package io.foreflow.agent.scheduler.predict;
 
+import io.foreflow.agent.scheduler.UnboundOutput;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.List;
 import io.foreflow.agent.scheduler.fetch.Read;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.common.plan.ChosenPaths;
@@ -46,6 +50,9 @@ public final class Announcements {
     private static final int OUTPUT_PARTITIONS_MAX = 4096;
 
     private final Reports reports;
+    /** Until their outputs are found. */
+    private final Map<UnboundOutput.Name, UnboundOutput> inherited = new HashMap<>();
+
     private final SequenceTable rows = new SequenceTable(2);
     /** The fast transfers that have started, and the leader's choice for each. */
     private final Long2IntLinkedOpenHashMap chosenLabels = new Long2IntLinkedOpenHashMap();
@@ -72,12 +79,39 @@ public final class Announcements {
         unboundMax = Math.min(HOST_UNBOUND_MAX, CLUSTER_UNBOUND_MAX / hosts);
     }
 
+    public void inherit(List<UnboundOutput> outputs) {
+        outputs.forEach(output -> inherited.put(output.name(), output));
+    }
+
+    public List<UnboundOutput> unboundAmong(Stream<LocalOutput> outputs) {
+        Stream<UnboundOutput> own = outputs.flatMap(output -> Stream.ofNullable(output.unbound)
+                .map(blocks -> new UnboundOutput(UnboundOutput.Name.of(output.file), blocks.partitionsLeft())));
+        return Stream.concat(inherited.values().stream(), own)
+                .filter(output -> !output.partitions().isEmpty())
+                .toList();
+    }
+
     void announceBlocks(LocalOutput output, long largeBytes) {
+        announceBlocks(
+                output,
+                IntStream.range(0, Math.min(OUTPUT_PARTITIONS_MAX, output.file.partitions()))
+                        .filter(partition -> output.sizeBytes(partition) >= largeBytes));
+    }
+
+    void announceInherited(LocalOutput output) {
+        UnboundOutput left = inherited.remove(UnboundOutput.Name.of(output.file));
+        if (left != null) {
+            announceBlocks(
+                    output,
+                    left.partitions().stream()
+                            .mapToInt(Integer::intValue)
+                            .filter(partition -> partition < output.file.partitions()));
+        }
+    }
+
+    private void announceBlocks(LocalOutput output, IntStream wanted) {
         long firstSequence = nextSequence;
-        int[] partitions = IntStream.range(0, Math.min(OUTPUT_PARTITIONS_MAX, output.file.partitions()))
-                .filter(partition -> output.sizeBytes(partition) >= largeBytes)
-                .limit(Math.max(0, unboundMax - unbound))
-                .toArray();
+        int[] partitions = wanted.limit(Math.max(0, unboundMax - unbound)).toArray();
         for (int partition : partitions) {
             addRow(output, partition, partition + 1, Reports.UNBOUND);
         }

@@ -85,8 +85,10 @@ public final class Predictor {
         LocalShuffle shuffle = output.shuffle;
         long partitionMaxBytes = partitionMaxBytes(output);
         shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes);
-        // The ledger would give an old file's blocks to reducers that are long done.
-        if (partitionMaxBytes >= largeBytes && !output.file.isOlderThanWatch()) {
+        // The ledger would give an old file's other blocks to reducers that are long done.
+        if (output.file.isOlderThanWatch()) {
+            announcements.announceInherited(output);
+        } else if (partitionMaxBytes >= largeBytes) {
             announcements.announceBlocks(output, largeBytes);
         }
         if (shuffle.partitionMaxBytes >= largeBytes) {

@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler.predict;
 
+import java.util.List;
 import io.foreflow.agent.scheduler.fetch.Read;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +18,10 @@ public final class UnboundBlocks {
         this.firstSequence = firstSequence;
         this.partitions = partitions;
         left.set(0, partitions.length);
+    }
+
+    List<Integer> partitionsLeft() {
+        return left.stream().mapToObj(block -> partitions[block]).toList();
     }
 
     /** Takes out the first among these partitions, and returns its sequence number, or {@link Read#UNANNOUNCED}. */

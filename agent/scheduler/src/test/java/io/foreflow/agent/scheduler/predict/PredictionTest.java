@@ -75,6 +75,34 @@ class PredictionTest {
     }
 
     @Test
+    void aSuccessorAnnouncesJustTheBlocksThatHadNoDestination() {
+        host.request(output, 5);
+        host.relay(output, 7, 0);
+        TestHost brief = new TestHost();
+        brief.scheduler.inherit(host.scheduler.unbound());
+        TestHost successor = new TestHost();
+        successor.scheduler.inherit(brief.scheduler.unbound());
+
+        for (long attempt : List.of(output.attempt(), output.attempt() + 1)) {
+            successor.scheduler.outputWritten(
+                    new ListedOutput(output.shuffle(), attempt, 0, output.partitions(), partition -> 10 * MB) {
+                        @Override
+                        public boolean isOlderThanWatch() {
+                            return true;
+                        }
+                    },
+                    0);
+        }
+        successor.run(0.01);
+
+        assertThat(successor.unbound.values())
+                .flatMap(Transfers::getPartitionList)
+                .hasSize(998)
+                .doesNotHaveDuplicates()
+                .doesNotContain(5, 7);
+    }
+
+    @Test
     void aBindingLeansOnlyOnThePartitionsFirstLoggedReducer() {
         Reducer.Builder reducer = Reducer.newBuilder()
                 .setShuffle(output.shuffle().key())
