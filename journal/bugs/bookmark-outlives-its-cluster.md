@@ -8,6 +8,10 @@
 
 **Fix.** It also holds hashes of the authorities that the host trusted, and follows them through a change. The position is shown only to a cluster that shares one. That is asked at each join and not at the start, since the agent starts with the old cluster's files.
 
-**Cost.** A host that missed a whole change of the authority cannot show a loss by its bookmark. A new cluster with the same authority, or with no TLS like the last, still looks like a loss.
+One controller cannot become several, so that change also marks a new cluster, with the same authority or with no TLS. The bookmark and the roster each note whether their cluster had one controller. The trial's shut-outs are still given back.
 
-**Test.** `BookmarkTest` and `ControllerTest.anAgentThatHasRestartedMeanwhileShowsTheLoss`.
+Empty controllers with the same settings and authority are exactly what lost disks leave, so they must raise the alert. Going by their addresses was rejected, since lost machines are often replaced under other names.
+
+**Cost.** A host that missed a whole change of the authority cannot show a loss by its bookmark.
+
+**Test.** `BookmarkTest`, `JoiningAgainIT.threeControllersThatKeepATrialsAuthorityHaveLostNothing` and `ControllerTest.anAgentThatHasRestartedMeanwhileShowsTheLoss`.

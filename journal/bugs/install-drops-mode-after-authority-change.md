@@ -6,8 +6,9 @@
 
 **Cause.** Any change of the settings, with a token of an authority that the host did not trust, was taken for a new cluster. But the operator's folder keeps its first token when the authority changes.
 
-**Fix.** `install` never drops `pass-through`. It drops another mode only if the line `controllers` or `mode` has changed, and the credentials share no authority with the host or with its installed token.
+**Fix.** `install` drops no mode. [The agent does](trial-mode-outlives-its-cluster.md), by the leader's word on which authorities came before.
+A narrower rule in `install` still mistook a host that had missed a whole change, if it got a new token and other `controllers` at once.
 
-**Cost.** A trial's `pass-through` lasts into the next cluster, and so does any mode if both of those lines stay the same. A host that missed a whole change of the authority, and gets a new token and one of those lines changed at once, still looks like one of a new cluster.
+**Cost.** None.
 
-**Test.** `InstallFaultsIT.onlyANewClusterEndsAnOperatorsMode`.
+**Test.** `InstallFaultsIT.anOperatorsModeOutlastsANewTokenAndOtherControllers` and `JoiningAgainIT.aModeOutlastsAChangeOfTheAuthorityThatItsHostHasMissed`.

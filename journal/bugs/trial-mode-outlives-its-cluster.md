@@ -6,10 +6,9 @@
 
 **Cause.** The saved mode outranks the file's, and the procedure keeps the agent's directory.
 
-**Fix.** `install` drops the saved mode, and says so, if the settings have changed and the new credentials share no authority with the host.
-The authority alone was rejected as a sign: a host that was off during its change would have lost an operator's `pass-through`.
-That rule was still too wide, and [has been narrowed](install-drops-mode-after-authority-change.md).
+**Fix.** The agent drops the saved mode before it saves a roster of another cluster. A roster names its authorities and all that they have replaced, so two are of one cluster if either knows an authority of the other.
+Two earlier rules were in `install`, which sees only a token and the settings. One [was too wide](install-drops-mode-after-authority-change.md), and the other missed `pass-through`, unchanged settings and hosts that are set up by hand.
 
-**Cost.** A new cluster with the very same `agent.yaml` keeps the mode, as does a host that is set up by hand. The manual names the file.
+**Cost.** The old mode lasts until the host has joined. A cluster that is made by hand with the trial's authority counts as the same.
 
-**Test.** `InstallFaultsIT.onlyANewClusterEndsAnOperatorsMode`.
+**Test.** `JoiningAgainIT.aModeEndsWithTheClusterThatItWasSetIn`.

@@ -148,32 +148,7 @@ install_controller() {
     start controller foreflow
 }
 
-# One a line.
-certificates_in() {
-    cat "$@" 2>/dev/null | tr -d '\r\n' | grep -o 'BEGIN CERTIFICATE-----[^-]*'
-}
-
-# The lines of an agent's settings in which a trial differs from what follows it.
-cluster_lines() {
-    grep -Es '^(controllers|mode):' "$1" | tr -d ' \r'
-}
-
-# A change of the authority leaves those lines alone. It also leaves the first token in the operator's folder.
-is_for_another_cluster() {
-    [ "$(cluster_lines "$1/agent.yaml")" != "$(cluster_lines /etc/foreflow/agent.yaml)" ] &&
-        [ -s "$state/authority.pem" ] &&
-        known=$(certificates_in "$state/authority.pem" /etc/foreflow/token.pem) &&
-        offered=$(certificates_in "$1/token.pem" "$1/authority.pem") &&
-        ! echo "$offered" | grep -Fxq "$known"
-}
-
 install_agent() {
-    state=$(setting state)
-    # Only an operator ends pass-through.
-    if [ -n "$state" ] && grep -Eqs 'active|observe' "$state/mode" && is_for_another_cluster "$1"; then
-        rm -f "$state/mode" "$state/trial"
-        echo "Dropped the mode that was set in this host's last cluster."
-    fi
     put_settings "$1" agent.yaml "$user" token.pem
     "$home/foreflow" agent --check-here --config /etc/foreflow/agent.yaml
     # The agent's user may not make the hooks' directory, and /run is emptied at each boot.
@@ -251,7 +226,7 @@ if [ -n "$controller" ]; then
     require_java_for foreflow
 fi
 if [ -n "$agent" ]; then
-    paths=$("$release/foreflow" agent --print framework_conf,hook,state --check --config "$agent/agent.yaml")
+    paths=$("$release/foreflow" agent --print framework_conf,hook --check --config "$agent/agent.yaml")
     conf=$(setting framework_conf)
     meeting=$(setting hook)
     meeting=${meeting:-/run/foreflow}

@@ -159,26 +159,17 @@ class InstallFaultsIT {
                         """)).endsWith("hooked\n");
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "active, NEW, 'mode: observe', ''",
-        "active, NEW, 'controllers: [other]', ''",
-        "active, OLD, 'mode: observe', mode trial",
-        "active, NEW, '', mode trial",
-        "observe, FIRST, 'controllers: [other]', mode trial",
-        "observe, NEW, 'scheduler: {streams_per_disk: 4}', mode trial",
-        "pass-through, NEW, 'controllers: [other]', mode trial"
-    })
-    void onlyANewClusterEndsAnOperatorsMode(String mode, String authority, String setting, String left)
-            throws Exception {
+    /** Only the agent can tell a new cluster from a change of the authority that it has missed. */
+    @Test
+    void anOperatorsModeOutlastsANewTokenAndOtherControllers() throws Exception {
         assertThat(onHost("""
-                        pem() { printf -- '-----BEGIN CERTIFICATE-----\\nALIKE\\n%%s\\n-----END CERTIFICATE-----\\n' "$@"; }
-                        echo 'state: /opt/state' >>agent/agent.yaml; pem EARLIER FIRST >agent/token.pem
+                        pem() { printf -- '-----BEGIN CERTIFICATE-----\\n%s\\n-----END CERTIFICATE-----\\n' "$@"; }
+                        echo 'state: /opt/state' >>agent/agent.yaml; pem OLD >agent/token.pem
                         foreflow-test/install --user foreflow agent
-                        mkdir /opt/state; echo %s >/opt/state/mode; touch /opt/state/trial; pem OLDER OLD >/opt/state/authority.pem
-                        pem TOKEN %s >agent/token.pem; printf '%s' >>agent/agent.yaml
-                        foreflow-test/install --user foreflow agent; echo "left: $(ls /opt/state | grep -v pem | xargs)."
-                        """.formatted(mode, authority, setting))).endsWith("left: " + left + ".\n");
+                        mkdir /opt/state; echo observe >/opt/state/mode; pem OLD >/opt/state/authority.pem
+                        pem NEW >agent/token.pem; echo 'controllers: [other]' >>agent/agent.yaml
+                        foreflow-test/install --user foreflow agent; echo "left: $(cat /opt/state/mode)"
+                        """)).endsWith("left: observe\n");
     }
 
     @ParameterizedTest

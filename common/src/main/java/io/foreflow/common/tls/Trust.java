@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * What an authority's file holds.
@@ -13,6 +15,18 @@ import java.util.List;
 public record Trust(List<X509Certificate> authorities, ShutOuts shutOuts) {
     public static Trust read(Path file) throws IOException {
         return of(Pem.read(file));
+    }
+
+    /** From the text that a leader shares with its nodes. Empty if it has shared none. */
+    public static Optional<Trust> parseShared(String text) {
+        return AcceptedTrust.parse(text)
+                .map(memory -> new Trust(memory.trusted(), memory.shutOuts().addTo(Set.of(), memory.trusted())));
+    }
+
+    /** Whether both are one cluster's, however many changes of the authority lie between them. */
+    public boolean isRelatedTo(Trust other) {
+        return other.authorities.stream().anyMatch(this::knows)
+                || authorities.stream().anyMatch(other::knows);
     }
 
     static Trust of(Pem pem) {

@@ -16,7 +16,6 @@ import io.foreflow.wire.roster.Claim;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.RosterQuestion;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -60,6 +59,11 @@ public final class Enrolment {
     /** A restart would forget whatever has not been saved. */
     private volatile Runnable onceSaved = () -> {};
 
+    private volatile Runnable onLeaving = () -> {};
+
+    /** The saving thread's. The last roster that it tried to save. */
+    private Roster entered;
+
     /** The newest pair in use that has the key which this process began with. */
     private volatile Optional<Certificates> joinedAs = Optional.empty();
 
@@ -77,16 +81,10 @@ public final class Enrolment {
     /** The hosts of the last topology that the agent was given. */
     private List<Member> told = List.of();
 
-    /** @param racks gives the rack of a name and an address, if the settings have none */
-    public Enrolment(
-            JoinSettings settings,
-            Path state,
-            List<Address> controllers,
-            BiFunction<String, String, Optional<String>> racks) {
-        this(settings, () -> settings.filesIn(state), controllers, racks);
-    }
-
-    /** @param presentFiles those of the name that the machine has at the call */
+    /**
+     * @param presentFiles those of the name that the machine has at the call
+     * @param racks gives the rack of a name and an address, if the settings have none
+     */
     public Enrolment(
             JoinSettings settings,
             Supplier<JoinedFiles> presentFiles,
@@ -99,12 +97,22 @@ public final class Enrolment {
         this.files = presentFiles.get();
         this.saved = files.load();
         this.newest = saved;
+        this.entered = saved.roster();
         this.followed = saved.roster();
         this.client = new RosterClient(controllers, followed, saved.term(), saved.seal());
     }
 
-    /** Returns the topology to start with: at once if this host has joined before, and otherwise once a leader has taken it. */
-    public Topology join() throws InterruptedException {
+    /** The action runs before the host saves the files of another cluster than its last, and again later if it throws. */
+    public void beforeLeavingCluster(Runnable action) {
+        onLeaving = action;
+    }
+
+    /**
+     * Returns the topology to start with: at once if this host has joined before, and otherwise once a leader has taken it.
+     *
+     * @param tried is called after each try
+     */
+    public Topology join(Runnable tried) throws InterruptedException {
         String lastCause = "";
         for (long millis = 250; !hasJoined(); millis = Math.min(2 * millis, RETRY_MAX.toMillis())) {
             try {
@@ -116,6 +124,7 @@ public final class Enrolment {
                 }
                 Thread.sleep(ThreadLocalRandom.current().nextLong(millis / 2, millis));
             }
+            tried.run();
             files = presentFiles.get();
         }
         keyPlace.note(files);
@@ -301,6 +310,10 @@ public final class Enrolment {
     private void saveNewest() throws IOException {
         Runnable then = onceSaved;
         Copy copy = newest;
+        if (copy.roster().isForeignTo(entered)) {
+            onLeaving.run();
+        }
+        entered = copy.roster();
         if (joinedAs.isPresent()) {
             keepListedKey(copy, joinedAs.orElseThrow());
         }

@@ -5,6 +5,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.Trust;
 import io.foreflow.wire.roster.Bar;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Extent;
@@ -75,6 +76,15 @@ public record Roster(long version, List<Member> members, Charter charter) {
                 || own.getVoiding() < other.getVoiding()
                 || own.getLetIns() < other.getLetIns()
                 || own.getGenerations() < other.getGenerations();
+    }
+
+    /** Whether the two are known to be of different clusters. */
+    boolean isForeignTo(Roster other) {
+        return !charter.getTrust().equals(other.charter.getTrust())
+                && Trust.parseShared(charter.getTrust())
+                        .flatMap(own ->
+                                Trust.parseShared(other.charter.getTrust()).filter(its -> !own.isRelatedTo(its)))
+                        .isPresent();
     }
 
     /** Takes a pass over the hosts, so keep the result. Steering needs a topology file, so this has one spine and no marks. */

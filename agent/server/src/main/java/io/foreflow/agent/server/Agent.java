@@ -1,7 +1,5 @@
 package io.foreflow.agent.server;
 
-import io.foreflow.common.net.ListenException;
-import io.foreflow.agent.scheduler.UnboundOutput;
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.hooks.AgentUser;
@@ -16,6 +14,7 @@ import io.foreflow.agent.measure.Observation;
 import io.foreflow.agent.process.RelayKeeper;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Schedulers;
+import io.foreflow.agent.scheduler.UnboundOutput;
 import io.foreflow.agent.server.pagecache.PageCache;
 import io.foreflow.agent.server.pagecache.PageProbe;
 import io.foreflow.agent.session.AgentLoop;
@@ -34,6 +33,7 @@ import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.ListenException;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Address;
@@ -123,7 +123,8 @@ final class Agent {
         this.state = config.state().map(StateDirectory::new);
         this.framework = config.findFramework();
         this.network = Network.of(config.tls(), new NodeId(NodeId.Role.AGENT, config.host()), config.state());
-        this.bookmark = state.map(present -> new Bookmark(present, stateDisk, network::certificates));
+        this.bookmark = state.map(
+                present -> new Bookmark(present, stateDisk, config.controllers().size() == 1, network::certificates));
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         this.cache = config.cache()
@@ -178,7 +179,8 @@ final class Agent {
         config.gateway()
                 .ifPresent(left -> LOG.error("{}. Fix: {}", AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         Problems problems = new Problems();
-        List<UnboundOutput> inherited = state.map(Handover::new).map(Handover::take).orElse(List.of());
+        List<UnboundOutput> inherited =
+                state.map(Handover::new).map(Handover::take).orElse(List.of());
         loop.execute(() -> session.scheduler().inherit(inherited));
         problems.keepTrying("The saved mode is ignored", operatorMode::restore);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
@@ -195,6 +197,7 @@ final class Agent {
         serviceLog.ifPresent(ServiceLog::follow);
         problems.watch("The service's log cannot be read", () -> serviceLog.flatMap(ServiceLog::problem));
         relay.follow(config, cluster.first());
+        cluster.enrolment().ifPresent(joined -> joined.beforeLeavingCluster(() -> operatorMode.drop(config.mode())));
         cluster.follow(network, control::guide, this::follow, this::restart, problems);
         problems.watch(HostScheduler.FAILURE, session.guard()::problem);
         statusServer
@@ -240,7 +243,9 @@ final class Agent {
     }
 
     private void restart() {
-        state.map(Handover::new).ifPresent(next -> next.leave(loop.submit(() -> session.scheduler().unbound())));
+        state.map(Handover::new)
+                .ifPresent(
+                        next -> next.leave(loop.submit(() -> session.scheduler().unbound())));
         System.exit(ListenException.TRY_AGAIN);
     }
 

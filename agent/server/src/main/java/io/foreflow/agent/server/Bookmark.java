@@ -2,6 +2,7 @@ package io.foreflow.agent.server;
 
 import io.foreflow.common.DiskAccess;
 import io.foreflow.common.DurableFile;
+import io.foreflow.common.Json;
 import io.foreflow.common.tls.Certificates;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,20 +30,15 @@ final class Bookmark {
 
     private static final Logger LOG = LoggerFactory.getLogger(Bookmark.class);
 
-    /** @param authorities hashes of the keys that the host trusted at the time, which stand for its cluster */
-    private record Mark(long position, List<String> authorities) {
-        static final Mark NONE = new Mark(0, List.of());
-
-        static Mark parse(String text) {
-            List<String> words = List.of(text.strip().split(" "));
-            return new Mark(Long.parseLong(words.get(0)), words.subList(1, words.size()));
-        }
-
-        String format() {
-            return position + " " + String.join(" ", authorities) + "\n";
-        }
+    /**
+     * @param isLone whether its cluster had one controller
+     * @param authorities hashes of the keys that the host trusted at the time
+     */
+    private record Mark(long position, boolean isLone, List<String> authorities) {
+        static final Mark NONE = new Mark(0, false, List.of());
     }
 
+    private final boolean isLone;
     private final Path file;
     private final Executor disk;
     private final Supplier<Optional<Certificates>> certificates;
@@ -53,13 +49,14 @@ final class Bookmark {
     private long savedNanos;
 
     /** It blocks, for a second at most. */
-    Bookmark(StateDirectory state, Executor disk, Supplier<Optional<Certificates>> certificates) {
+    Bookmark(StateDirectory state, Executor disk, boolean isLone, Supplier<Optional<Certificates>> certificates) {
+        this.isLone = isLone;
         this.file = state.directory().resolve("bookmark");
         this.disk = disk;
         this.certificates = certificates;
         try {
-            saved = Mark.parse(DiskAccess.within(1, () -> Files.readString(file)));
-        } catch (IOException | NumberFormatException e) {
+            saved = Json.MAPPER.readValue(DiskAccess.within(1, () -> Files.readString(file)), Mark.class);
+        } catch (IOException e) {
             LOG.debug("Starting without a bookmark", e);
         }
         known = saved;
@@ -70,10 +67,14 @@ final class Bookmark {
         return known.position();
     }
 
-    /** A cluster that changes its authority trusts both for a while, and the mark moves along. Another cluster shares none. */
+    /**
+     * A cluster that changes its authority trusts both for a while, and the mark moves along. None goes from one controller to
+     * several, or back.
+     */
     boolean isOfThisCluster() {
         List<String> trusted = authorities();
-        return trusted.equals(known.authorities()) || !Collections.disjoint(trusted, known.authorities());
+        return isLone == known.isLone()
+                && (trusted.equals(known.authorities()) || !Collections.disjoint(trusted, known.authorities()));
     }
 
     void saveIfDue(long position, long term, long nowNanos) {
@@ -93,7 +94,7 @@ final class Bookmark {
 
     private void moveTo(long position) {
         if (position != known.position() || isOfThisCluster()) {
-            known = new Mark(position, authorities());
+            known = new Mark(position, isLone, authorities());
         }
     }
 
@@ -108,7 +109,7 @@ final class Bookmark {
     private void write(Mark mark) {
         try {
             if (!mark.equals(saved)) {
-                DurableFile.write(file, mark.format());
+                DurableFile.write(file, Json.MAPPER.writeValueAsString(mark));
                 saved = mark;
             }
         } catch (IOException e) {

@@ -5,7 +5,6 @@ import io.foreflow.common.model.AcceptedTopology;
 import io.foreflow.common.model.HadoopRacks;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.model.TopologyWatch;
-import io.foreflow.common.net.ListenException;
 import io.foreflow.common.net.Network;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.roster.Enrolment;
@@ -30,15 +29,12 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
         }
         Enrolment enrolment = new Enrolment(
                 config.join().get(),
-                () -> {
-                    // Each try ends by asking for these.
-                    tried.run();
-                    return config.joinedFiles().orElseThrow();
-                },
+                () -> config.joinedFiles().orElseThrow(),
                 config.controllers(),
                 (name, address) ->
                         config.readFrameworkConf().flatMap(conf -> HadoopRacks.find(conf::hadoop, name, address)));
-        Topology first = enrolment.join();
+        enrolment.beforeLeavingCluster(new StateDirectory(config.state().orElseThrow())::dropMode);
+        Topology first = enrolment.join(tried);
         return new Cluster(config.onThisHost(), first, Optional.of(enrolment));
     }
 
@@ -52,8 +48,7 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
     /** Call it before the agent opens a port. The listeners are called on threads of their own. */
     void follow(Network network, IntSupplier guide, Consumer<Topology> changed, Runnable restart, Problems problems) {
         if (enrolment.isPresent()) {
-            RosterWatch watch =
-                    enrolment.get().follow(network, guide, changed, restart);
+            RosterWatch watch = enrolment.get().follow(network, guide, changed, restart);
             problems.watch("This host cannot stay in the cluster", watch::refusal);
         } else {
             RosterWatch.start(network, config.controllers(), guide);

@@ -70,6 +70,12 @@ final class OperatorMode {
         }
     }
 
+    /** Goes back to the settings' mode. It blocks, and throws if the saved one cannot be deleted. */
+    void drop(Mode ofSettings) {
+        state.ifPresent(StateDirectory::dropMode);
+        loop.execute(() -> apply.accept(ofSettings, Trial.ALL));
+    }
+
     /** The mode applies at once. Saving it comes second, and off the loop, since the disk may hang. */
     CompletableFuture<Reply> set(Mode mode, Trial trial) {
         String words = Scalars.format(mode) + (trial.isAll() ? "" : " for " + trial.format());

@@ -12,9 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The little that outlives an agent's process: its admin token, the mode that an operator last set, and its accounts of shuffles. */
 public record StateDirectory(Path directory) {
+    private static final Logger LOG = LoggerFactory.getLogger(StateDirectory.class);
 
     public Path adminToken() {
         return directory.resolve("admin.token");
@@ -66,6 +69,18 @@ public record StateDirectory(Path directory) {
             throw BadInputException.ofFile("cannot read " + file, e);
         } catch (IllegalArgumentException e) {
             throw new BadInputException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** For a host that enters another cluster. */
+    void dropMode() {
+        try {
+            if (Files.deleteIfExists(directory.resolve("mode"))) {
+                LOG.warn("This host has joined another cluster, so the mode that was set in the last one has ended");
+            }
+            Files.deleteIfExists(directory.resolve("trial"));
+        } catch (IOException e) {
+            throw BadInputException.ofFile("state: cannot drop the last cluster's mode", e);
         }
     }
 

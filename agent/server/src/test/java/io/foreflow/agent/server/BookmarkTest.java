@@ -18,6 +18,7 @@ class BookmarkTest {
 
     private Optional<Certificates> certificates = Optional.empty();
     private int hosts;
+    private boolean isLone;
 
     @Test
     void aPositionCountsOnlyInTheClusterThatToldIt(@TempDir Path trial, @TempDir Path site) throws IOException {
@@ -52,11 +53,21 @@ class BookmarkTest {
         assertThat(start().position()).isEqualTo(70);
     }
 
+    @Test
+    void withNoTlsALoneControllersPositionIsNotShownToSeveral() {
+        isLone = true;
+        start().save(70);
+        assertThat(start().isOfThisCluster()).isTrue();
+
+        isLone = false;
+        assertThat(start().isOfThisCluster()).isFalse();
+    }
+
     private void enter(Authority authority) throws IOException {
         certificates = Optional.of(Certificates.read(authority.issue(new NodeId(NodeId.Role.AGENT, hosts++))));
     }
 
     private Bookmark start() {
-        return new Bookmark(new StateDirectory(state), Runnable::run, () -> certificates);
+        return new Bookmark(new StateDirectory(state), Runnable::run, isLone, () -> certificates);
     }
 }

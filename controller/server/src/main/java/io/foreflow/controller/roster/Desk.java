@@ -156,7 +156,7 @@ final class Desk {
         }
         Roster lost = Roster.EMPTY.with(RosterChange.parseFrom(copy));
         if (replica.roster().isShortOf(lost.extent())) {
-            recordLoss();
+            recordLoss(lost.charter());
             commit(rules().restore(lost));
         }
     }
@@ -182,12 +182,14 @@ final class Desk {
         if (witness.isEmpty()) {
             return true;
         }
-        recordLoss();
+        recordLoss(lost);
         return !replica.leaveBehind(term, witness.get(), question.getLostTerm() + UNHEARD_TERMS_MAX);
     }
 
-    private void recordLoss() {
-        if (lossTerm != term) {
+    /** The cluster that follows a trial has lost nothing, even if it keeps the authority. */
+    private void recordLoss(Charter lost) {
+        boolean followsTrial = lost.getLone() && !replica.roster().charter().getLone();
+        if (lossTerm != term && !followsTrial) {
             replica.recordLoss(term);
             lossTerm = term;
             LOG.error(
@@ -273,6 +275,7 @@ final class Desk {
         network.findTrustBeyond(charter.getTrust()).ifPresent(charter::setTrust);
         if (signing.isPresent()) {
             charter.setAuthorities(network.certificates().orElseThrow().authoritiesPem())
+                    .setLone(signing.get().isLone())
                     .setNicBytesPerSecond(signing.get().settings().nic().bytesPerSecond())
                     .setUplinkBytesPerSecond(signing.get().settings().uplink().bytesPerSecond());
         }

@@ -49,6 +49,10 @@ final class Signing {
         return settings;
     }
 
+    boolean isLone() {
+        return replica.peers().size() == 1;
+    }
+
     /** The first second of the authority that it signs with. */
     long authoritySeconds() {
         return signer.authority().getNotBefore().toInstant().getEpochSecond();

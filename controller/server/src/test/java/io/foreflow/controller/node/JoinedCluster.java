@@ -276,7 +276,7 @@ final class JoinedCluster implements AutoCloseable {
         private Host(Path state, JoinSettings settings) throws InterruptedException {
             machineName = settings.filesIn(state).name();
             Enrolment enrolment = new Enrolment(settings, () -> new JoinedFiles(state, machineName), listens, racks);
-            topology = enrolment.join();
+            topology = enrolment.join(() -> {});
             files = settings.filesIn(state);
             number = files.number();
             network = Network.of(Optional.of(files.tls()));

@@ -75,12 +75,17 @@ class JoiningTest {
                     Optional.of("127.1.0.1"),
                     Optional.empty());
             JoinedFiles files = settings.filesIn(state);
-            Topology joined =
-                    new Enrolment(settings, state, cluster.listens, (name, address) -> Optional.empty()).join();
+            Topology joined = new Enrolment(
+                            settings,
+                            () -> settings.filesIn(state),
+                            cluster.listens,
+                            (name, address) -> Optional.empty())
+                    .join(() -> {});
             Files.writeString(state.resolve("roster"), "damaged");
 
-            Enrolment again = new Enrolment(settings, state, cluster.listens, (name, address) -> Optional.empty());
-            assertThat(again.join()).isEqualTo(joined);
+            Enrolment again = new Enrolment(
+                    settings, () -> settings.filesIn(state), cluster.listens, (name, address) -> Optional.empty());
+            assertThat(again.join(() -> {})).isEqualTo(joined);
             try (RosterWatch watch =
                     again.follow(Network.of(Optional.of(files.tls())), () -> -1, next -> {}, () -> {})) {
                 patiently().ignoreException(BadInputException.class).until(files::topology, joined::equals);

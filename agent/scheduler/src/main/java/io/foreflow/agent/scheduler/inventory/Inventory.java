@@ -1,6 +1,5 @@
 package io.foreflow.agent.scheduler.inventory;
 
-import java.util.stream.Stream;
 import io.foreflow.agent.scheduler.budget.Chore;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.wire.Demand;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The map outputs on this host, and how much of each shuffle is still to be fetched from each disk. */

@@ -1,9 +1,6 @@
 package io.foreflow.agent.scheduler.predict;
 
 import io.foreflow.agent.scheduler.UnboundOutput;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.List;
 import io.foreflow.agent.scheduler.fetch.Read;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.common.plan.ChosenPaths;
@@ -19,9 +16,12 @@ import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.foreflow.agent.scheduler.predict;
 
-import java.util.List;
 import io.foreflow.agent.scheduler.fetch.Read;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** The large blocks of one output that were announced as it was written, and that have no destination yet. */
 public final class UnboundBlocks {
