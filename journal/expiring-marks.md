@@ -20,8 +20,8 @@ So the default is safe either way. The agent itself gets no right: `CAP_NET_ADMI
 ## What went wrong on the way
 
 - **Linux 7.3 refuses `ip dscp set` in a user namespace.** The lab's kernel routers run in one, so they turn expiry off, and rely on hooks as before.
-- **nftables 1.0.6 refuses to look up raw bytes in a set of a named type.** The key is therefore the client's port alone. Two connections can share an entry, but no entry outlasts the lease.
-- **A new lease would have brought a paused server's old mark back.** The agent renews nothing for a connection until its hook has answered the order to unmark it.
+- **nftables 1.0.6 refuses to look up raw bytes in a set of a named type.** The key was therefore the client's port alone. It is now [the server's port](bugs/renewing-marks-swamps-agent.md).
+- **A new lease would have brought a paused server's old mark back.** The agent renews nothing for a server until its hook has answered the orders to unmark.
 - **`install` keeps an operator's lines only if the new unit lacks their key.** It now compares whole lines for `ExecStartPre`.
 
 ## Slack
@@ -46,5 +46,5 @@ Four slow readers fetched from Spark's service over a link between two namespace
 
 ## Cost
 
-An active agent wakes 25 more times a second, and sends a datagram for each marked connection whenever its lease is renewed. Every packet that the host sends passes three rules. None of this was timed.
+An active agent wakes 25 more times a second, and sends a datagram for each server and mark whenever its lease is renewed. Every packet that the host sends passes three rules. None of this was timed.
 If the rules are flushed while a server is paused, its marks stay until it wakes. The unit's line was not run under a real systemd.

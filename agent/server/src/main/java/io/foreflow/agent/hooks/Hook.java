@@ -77,6 +77,7 @@ final class Hook implements HookListener {
     final int uid;
     final Orders orders;
     final HookState state;
+    final ServerMarks marks;
 
     private final Hooks hooks;
     private final Session session;
@@ -117,6 +118,7 @@ final class Hook implements HookListener {
         this.shares = new Shares(hooks.heapBytes, application -> {});
         this.dataNode = hooks.tables.dataNode(orders, uid, memory);
         this.hooks = hooks;
+        this.marks = new ServerMarks(hooks.paths);
         this.session = hooks.session;
         this.orders = orders;
         this.uid = uid;
@@ -205,7 +207,7 @@ final class Hook implements HookListener {
         Optional<Calls> calls = callsOf.apply(framework);
         if (calls.isPresent() && !clients.containsKey(connection) && take(CONNECTION_BYTES)) {
             HookedSocket socket = new HookedSocket(
-                    hooks.paths, server, client, dscp -> orders.mark(connection, dscp), hooks.timers::nanoTime);
+                    hooks.paths, marks, server, client, dscp -> orders.mark(connection, dscp), hooks.timers::nanoTime);
             ServedConnection hooked = new ServedConnection(session, socket.clientHost, socket::steer);
             if (server.equals(ServiceLog.NO_SOCKET)) {
                 hooked.meter.untimed();
@@ -327,7 +329,8 @@ final class Hook implements HookListener {
             for (long stream : client.streams.toLongArray()) {
                 ended(stream);
             }
-            // Its last fetches may still steer it.
+            // The hook will answer no more orders for it, though its last fetches may still steer it.
+            client.socket.marked(UNMARKABLE);
             hooks.endings.add(0, client.socket::closed);
             memory.give(CONNECTION_BYTES);
         }

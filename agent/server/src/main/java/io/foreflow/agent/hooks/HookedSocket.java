@@ -7,7 +7,6 @@ import io.foreflow.common.model.Steering;
 import io.foreflow.hook.protocol.Events;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 
@@ -16,13 +15,11 @@ final class HookedSocket implements SocketMarks.Socket {
     /** A mark that the hook has not confirmed by then counts as taken off. */
     static final long CONFIRMATION_NANOS = 100_000_000;
 
-    /** Most reviews find the lease's end where it was, but for rounding, and need tell the kernel nothing. */
-    private static final long SAME_END_NANOS = 2_000_000;
-
+    final InetSocketAddress server;
     final int clientHost;
 
     private final Paths paths;
-    private final InetSocketAddress server;
+    private final ServerMarks serverMarks;
     private final InetSocketAddress client;
     private final IntConsumer order;
     private final LongSupplier clockNanos;
@@ -30,20 +27,18 @@ final class HookedSocket implements SocketMarks.Socket {
 
     private Optional<SocketMarks.Mark> mark = Optional.empty();
     private long orderedNanos;
-    private long expiresNanos;
+    private int ordered;
     private int confirmed;
-    /** The mark that the kernel allows until {@link #expiresNanos}. */
-    private int renewed;
-    /** A paused server still has its old mark, which a new leader's lease must not bring back. */
-    private boolean awaitsUnmarking;
 
     HookedSocket(
             Paths paths,
+            ServerMarks serverMarks,
             InetSocketAddress server,
             InetSocketAddress client,
             IntConsumer order,
             LongSupplier clockNanos) {
         this.paths = paths;
+        this.serverMarks = serverMarks;
         this.server = server;
         this.client = client;
         this.clientHost = paths.hostOf(client);
@@ -63,36 +58,32 @@ final class HookedSocket implements SocketMarks.Socket {
     /** The hook's word. */
     void marked(int dscp) {
         confirmed = dscp;
-        awaitsUnmarking = false;
+        noteIfUnmarked();
     }
 
     @Override
     public void setDscp(int dscp) {
         orderedNanos = clockNanos.getAsLong();
-        awaitsUnmarking = dscp == 0 && confirmed > 0;
-        if (dscp == 0) {
-            renewed = 0;
-            paths.endMark(server, client);
-        }
+        ordered = dscp;
+        noteIfUnmarked();
         order.accept(dscp);
+    }
+
+    private void noteIfUnmarked() {
+        if (ordered == 0 && mark.isPresent()) {
+            serverMarks.unmarked(this, confirmed > 0, clockNanos.getAsLong());
+        }
     }
 
     @Override
     public boolean renewMark(int dscp) {
-        long nowNanos = clockNanos.getAsLong();
-        int millis = paths.marksMillis(nowNanos);
-        long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
-        if (dscp != renewed || Math.abs(endNanos - expiresNanos) > SAME_END_NANOS) {
-            expiresNanos = endNanos;
-            renewed = !awaitsUnmarking && paths.renewMark(server, client, millis, dscp) ? dscp : 0;
-        }
-        return renewed != 0;
+        return paths.isSteered(client) && serverMarks.allow(this, dscp, clockNanos.getAsLong());
     }
 
     @Override
     public boolean isMarked() {
         long nowNanos = clockNanos.getAsLong();
-        return nowNanos - expiresNanos <= 0 && (confirmed > 0 || nowNanos - orderedNanos < CONFIRMATION_NANOS);
+        return serverMarks.hasTime(this, nowNanos) && (confirmed > 0 || nowNanos - orderedNanos < CONFIRMATION_NANOS);
     }
 
     /** Nobody would notice a stall of a socket that the agent cannot see, as in a container's own network. */

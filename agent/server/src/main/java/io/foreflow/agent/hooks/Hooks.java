@@ -237,6 +237,7 @@ public final class Hooks {
         boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
         int gatherMillis = holds ? 0 : isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         long nowNanos = timers.nanoTime();
+        hook.marks.renew(nowNanos);
         hook.orders.date(nowNanos);
         hook.orders.renew(holds, gatherMillis, paths.marksMillis(nowNanos));
     }

@@ -21,11 +21,12 @@ public final class Paths {
     /** Marks end so long before the lease, which leaves 70 of the promised 200 ms for a thread that runs late. */
     private static final long MARGIN_NANOS = 30_000_000;
 
+    final MarkExpiry expiry = new MarkExpiry();
+
     private final int ownHost;
     private final Supplier<Optional<SocketMarks>> marks;
     private final LongUnaryOperator leaseLeftNanos;
     private final SocketDiagnostics sockets = new SocketDiagnostics();
-    private final MarkExpiry expiry = new MarkExpiry();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
     private final Map<String, Integer> hostsByName = new HashMap<>();
     private final PodAddresses pods = new PodAddresses();
@@ -82,13 +83,9 @@ public final class Paths {
         return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, leaseLeftNanos.applyAsLong(nowNanos) - MARGIN_NANOS));
     }
 
-    /** Fails once either host has left the topology, and where the kernel would not end the mark. */
-    boolean renewMark(InetSocketAddress server, InetSocketAddress client, int millis, int dscp) {
-        return isServing && marksTo(hostOf(client)).isPresent() && expiry.renew(server, client, millis, dscp);
-    }
-
-    void endMark(InetSocketAddress server, InetSocketAddress client) {
-        expiry.end(server, client);
+    /** Not once either host has left the topology. */
+    boolean isSteered(InetSocketAddress client) {
+        return isServing && marksTo(hostOf(client)).isPresent();
     }
 
     Optional<ByteBuffer> tcpInfo(InetSocketAddress server, InetSocketAddress client) {

@@ -35,7 +35,7 @@ public final class MarkExpiry {
     private static final InetSocketAddress RULES = new InetSocketAddress("127.70.70.70", 9);
 
     /** The rules let this pass, which a firewall that drops everything would not. */
-    private static final byte[] NO_RENEWAL = new MarkRenewal(0, 0, MILLIS_MAX + 1, 0, 0).bytes();
+    private static final byte[] NO_RENEWAL = new MarkRenewal(0, MILLIS_MAX + 1, 0, 0).bytes();
 
     /**
      * Steers with no rules, so that a paused or dead server's marks stay. It is for user namespaces, as under the lab's kernel
@@ -50,10 +50,10 @@ public final class MarkExpiry {
     private boolean wasOpen;
     private long probedNanos;
 
-    /** Lets a connection's packets keep their mark for so long, or up to 10 ms more. If it fails, nothing would end that mark. */
-    public boolean renew(InetSocketAddress server, InetSocketAddress client, int millis, int dscp) {
+    /** Lets a server's packets keep their marks for so long, or up to 10 ms more. If it fails, nothing would end this mark. */
+    public boolean renew(InetSocketAddress server, int millis, int dscp) {
         int steps = (Math.min(millis, MILLIS_MAX) + STEP_MILLIS - 1) / STEP_MILLIS;
-        if (tell(server, client, steps * STEP_MILLIS, dscp)) {
+        if (tell(server, steps * STEP_MILLIS, dscp)) {
             return true;
         }
         loadSoon();
@@ -61,16 +61,16 @@ public final class MarkExpiry {
     }
 
     /** At once, whether or not the server runs. */
-    public void end(InetSocketAddress server, InetSocketAddress client) {
-        tell(server, client, 0, 0);
+    public void end(InetSocketAddress server) {
+        tell(server, 0, 0);
     }
 
     public boolean works() {
-        return isTaken(new MarkRenewal(0, 0, 0, 0, 0));
+        return isTaken(new MarkRenewal(0, 0, 0, 0));
     }
 
-    private boolean tell(InetSocketAddress server, InetSocketAddress client, int millis, int dscp) {
-        MarkRenewal renewal = new MarkRenewal(server.getPort(), client.getPort(), millis, dscp, System.nanoTime());
+    private boolean tell(InetSocketAddress server, int millis, int dscp) {
+        MarkRenewal renewal = new MarkRenewal(server.getPort(), millis, dscp, System.nanoTime());
         if (server.getAddress() instanceof Inet4Address own && own.isLoopbackAddress()) {
             // Loopback leads to no switch. In the lab, whatever stands for the host's network listens there.
             datagrams.isDropped(renewal.bytes(), server);

@@ -6,13 +6,13 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
@@ -24,6 +24,9 @@ import java.util.function.LongUnaryOperator;
 public final class SocketMarks implements MeterBinder {
     /** How often {@link #review} should be called. */
     public static final long REVIEW_NANOS = 25_000_000;
+
+    /** A look at a socket takes two system calls, and the thread has leases to renew. More sockets than this take turns. */
+    static final int LOOKS_PER_REVIEW_MAX = 500;
 
     /**
      * A move reorders the packets in flight, which TCP takes for loss. An executor's many small fetches share one
@@ -70,11 +73,14 @@ public final class SocketMarks implements MeterBinder {
     private final LongUnaryOperator leaseLeftNanos;
     private final LongConsumer onSteered;
     private final SplittableRandom random = new SplittableRandom();
-    /** Those that have a mark, or are waiting for one. A mark may leave while they are gone through. */
-    private final Set<Mark> watched = ConcurrentHashMap.newKeySet();
+    /** Those that have a mark, or are waiting for one. The next to be looked at comes first. */
+    private final ReferenceLinkedOpenHashSet<Mark> watched = new ReferenceLinkedOpenHashSet<>();
 
     /** By the far rack. Hadoop's connections are short, and each would otherwise have to find a dead path for itself. */
     private final Map<Integer, MarkBackoff> rackBackoffs = new HashMap<>();
+
+    /** Metrics read it from another thread. */
+    private final AtomicInteger allowedMarks = new AtomicInteger();
 
     private CodePoints codes;
     private boolean on = true;
@@ -102,12 +108,18 @@ public final class SocketMarks implements MeterBinder {
 
     /** Every connection goes back to hashing until it is steered again. */
     public void clearAll() {
-        watched.forEach(Mark::forget);
+        while (!watched.isEmpty()) {
+            watched.first().forget();
+        }
     }
 
     public void review(long nowNanos) {
         if (isLeased(nowNanos)) {
-            watched.forEach(mark -> mark.review(nowNanos));
+            for (int looks = Math.min(watched.size(), LOOKS_PER_REVIEW_MAX); looks > 0 && !watched.isEmpty(); looks--) {
+                Mark next = watched.first();
+                watched.addAndMoveToLast(next);
+                next.review(nowNanos);
+            }
         } else {
             clearAll();
         }
@@ -119,9 +131,7 @@ public final class SocketMarks implements MeterBinder {
 
     @Override
     public void bindTo(MeterRegistry registry) {
-        Gauge.builder("foreflow_marked_connections", watched, all -> all.stream()
-                        .filter(mark -> mark.markable && mark.allowed)
-                        .count())
+        Gauge.builder("foreflow_marked_connections", allowedMarks, AtomicInteger::get)
                 .description("Connections that are being steered by a DSCP mark.")
                 .register(registry);
         FunctionCounter.builder("foreflow_marked_stalls", this, marks -> marks.stalls)
@@ -158,6 +168,8 @@ public final class SocketMarks implements MeterBinder {
         /** The last time that nothing was known to be in flight. */
         private long emptyNanos;
 
+        private long lookedNanos;
+
         private Mark(Socket socket, MarkBackoff rackBackoff) {
             this.rackBackoff = rackBackoff;
             this.socket = socket;
@@ -178,6 +190,7 @@ public final class SocketMarks implements MeterBinder {
                 keptUntilNanos = nowNanos;
                 barredUntilNanos = nowNanos;
                 emptyNanos = nowNanos;
+                lookedNanos = nowNanos;
             }
             markable = markable || socket.isMarkable();
             moveIfDue(socket.flight(), nowNanos);
@@ -197,6 +210,13 @@ public final class SocketMarks implements MeterBinder {
                     return;
                 }
             }
+            long unseenNanos = nowNanos - lookedNanos;
+            boolean mayHaveEmptied = emptyNanos == lookedNanos || flight.sinceAcknowledgedNanos < unseenNanos;
+            if (unseenNanos > 2 * REVIEW_NANOS && mayHaveEmptied) {
+                // What is in flight may only just have been sent.
+                emptyNanos = nowNanos - Math.min(nowNanos - emptyNanos, flight.sinceSentNanos);
+            }
+            lookedNanos = nowNanos;
             long silentNanos = Math.min(flight.sinceAcknowledgedNanos, nowNanos - emptyNanos);
             boolean stalled = flight.packets > 0 && silentNanos >= flight.timeoutNanos - BEFORE_TIMEOUT_NANOS;
             int dscp = present;
@@ -257,13 +277,19 @@ public final class SocketMarks implements MeterBinder {
         }
 
         private boolean renew(int dscp) {
-            allowed = socket.renewMark(dscp);
+            setAllowed(socket.renewMark(dscp));
             return allowed;
+        }
+
+        private void setAllowed(boolean next) {
+            allowedMarks.addAndGet((next ? 1 : 0) - (allowed ? 1 : 0));
+            allowed = next;
         }
 
         public void forget() {
             wanted = CodePoints.UNMARKED;
             set(CodePoints.UNMARKED);
+            setAllowed(false);
             watched.remove(this);
         }
 

@@ -6,6 +6,7 @@ import io.foreflow.agent.hooks.HookedHost.Server;
 import io.foreflow.agent.marks.SocketMarks.Flight;
 import io.foreflow.agent.marks.TcpInfoReader;
 import io.foreflow.agent.session.Mode;
+import io.foreflow.common.model.MarkRenewal;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
@@ -14,8 +15,10 @@ import io.foreflow.linux.SocketDiagnostics;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,15 +37,19 @@ class HookedMarksTest {
     private final InetSocketAddress local = (InetSocketAddress) listener.getLocalAddress();
     private final InetSocketAddress remote = (InetSocketAddress) client.getLocalAddress();
     private final SocketChannel served;
+    /** On loopback, renewals go to the server's address. */
+    private final DatagramChannel kernel = DatagramChannel.open().bind(local);
 
     HookedMarksTest() throws IOException {
         client.connect(local);
         served = listener.accept();
+        kernel.configureBlocking(false);
         host.leaseLeftNanos = 90_000_000;
     }
 
     @AfterEach
     void close() throws IOException {
+        kernel.close();
         served.close();
         client.close();
         listener.close();
@@ -98,6 +105,45 @@ class HookedMarksTest {
         assertThat(server.marks).containsExactly(ITS_MARK, 0, 1);
     }
 
+    @Test
+    void oneRenewalServesAllOfAServersConnections() throws IOException {
+        steerConfirmed(50);
+        takeRenewedMillis();
+
+        host.timers.passMillis(40);
+
+        assertThat(takeRenewedMillis()).containsExactly(60, 60);
+        host.timers.passMillis(200);
+        assertThat(server.marks).hasSize(50).containsOnly(ITS_MARK);
+    }
+
+    @Test
+    void theEndOfAConnectionEndsNoMarkOfAnotherFromTheSamePortNumber() throws IOException {
+        steerConfirmed(2);
+
+        server.agent.disconnected(1);
+        server.said();
+        host.timers.passMillis(200);
+        assertThat(takeRenewedMillis()).containsOnly(60);
+        assertThat(server.marks).containsExactly(ITS_MARK, ITS_MARK, 0);
+
+        host.marks.clearAll();
+        assertThat(takeRenewedMillis()).containsExactly(0);
+    }
+
+    @Test
+    void aServerThatKeepsOneMarkAgainstItsOrderIsRenewedNoMore() throws IOException {
+        steerConfirmed(2);
+
+        host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, Steering.HASHED, 0));
+        assertThat(server.marks).containsExactly(ITS_MARK, ITS_MARK, 0);
+        host.timers.passMillis(50);
+        takeRenewedMillis();
+        host.timers.passMillis(500);
+
+        assertThat(takeRenewedMillis()).containsOnly(0);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aMarkComesOffWhenEitherHostRetires(int retired) {
@@ -142,6 +188,28 @@ class HookedMarksTest {
 
         assertThat(flight.unsentBytes()).isBetween(1L, writtenBytes);
         assertThat(flight.timeoutNanos()).isPositive();
+    }
+
+    /** All claim the one real connection, and so have the same port number. */
+    private void steerConfirmed(int connections) {
+        for (int connection = 1; connection <= connections; connection++) {
+            server.agent.connected(connection, "toy", local, remote);
+            server.fetch(connection, "app", 1);
+            host.session.actions().steer(host.fetches.get(connection - 1), SECOND_SPINE);
+            server.agent.marked(connection, ITS_MARK);
+            if (connection > 1) {
+                server.answer(connection, 0);
+            }
+        }
+    }
+
+    private List<Integer> takeRenewedMillis() throws IOException {
+        List<Integer> millis = new ArrayList<>();
+        ByteBuffer datagram = ByteBuffer.allocate(MarkRenewal.BYTES);
+        while (kernel.receive(datagram.clear()) != null) {
+            millis.add(MarkRenewal.read(datagram.flip()).millis());
+        }
+        return millis;
     }
 
     private void steer(InetSocketAddress claimedClient) {

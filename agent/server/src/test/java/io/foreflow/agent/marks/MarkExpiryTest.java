@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,10 +34,14 @@ class MarkExpiryTest {
     /** A larger fabric would use it, but this agent never gives it. */
     private static final int SITES_OWN = 14;
 
+    /** A kill, after which the port's marks are renewed as they would be for a new server. */
+    private static final String REPLACED = "9";
+
     @ParameterizedTest
     @CsvSource({
         "10.9.0.1, STOP, 7, false",
         "10.9.0.1, KILL, 57, false",
+        "10.9.0.1, " + REPLACED + ", 57, false",
         "fd00::1, STOP, 1, false",
         "10.9.0.1, CONT, 7, true",
         "10.9.0.1, STOP, 46, true",
@@ -101,8 +107,16 @@ class MarkExpiryTest {
                     // The other threads run on until the one that takes the signal has had a core.
                     shell("until grep -q '^State:.T' /proc/%d/status; do sleep 0.005; done".formatted(server.pid()));
                 }
+                if (args[1].equals(REPLACED)) {
+                    server.waitFor();
+                    MarkExpiry expiry = new MarkExpiry();
+                    InetSocketAddress port = new InetSocketAddress(args[0], PORT);
+                    var unused = Executors.newSingleThreadScheduledExecutor()
+                            .scheduleAtFixedRate(() -> expiry.renew(port, 160, 1), 0, 10, TimeUnit.MILLISECONDS);
+                }
                 Thread.sleep(200);
-                shell("nft add rule inet seen in %s dscp != 0 counter".formatted(args[0].contains(":") ? "ip6" : "ip"));
+                shell("nft add rule inet seen in meta l4proto tcp %s dscp != 0 counter"
+                        .formatted(args[0].contains(":") ? "ip6" : "ip"));
 
                 ByteBuffer got = ByteBuffer.allocate(block().length);
                 while (got.hasRemaining()) {
@@ -127,18 +141,17 @@ class MarkExpiryTest {
                     .bind(own);
             System.out.println("listening");
             SocketChannel socket = listener.accept();
-            InetSocketAddress client = (InetSocketAddress) socket.getRemoteAddress();
             int dscp = Integer.parseInt(args[1]);
             int given = dscp == SITES_OWN ? 1 : dscp;
             MarkExpiry expiry = new MarkExpiry();
-            while (!expiry.renew(own, client, 160, given)) {
+            while (!expiry.renew(own, 160, given)) {
                 Thread.sleep(10);
             }
             socket.setOption(StandardSocketOptions.IP_TOS, dscp << 2);
             socket.setOption(StandardSocketOptions.SO_SNDBUF, 200_000);
             socket.write(ByteBuffer.wrap(block()));
             System.out.println("written");
-            while (expiry.renew(own, client, 160, given)) {
+            while (expiry.renew(own, 160, given)) {
                 Thread.sleep(10);
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.agent.marks.SocketMarks.Flight;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Steering;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     private SocketMarks.Mark mark = marks.on(this, 1);
     private Flight flight = FLOWING;
     private int dscp;
+    private int looks;
     private boolean renewable = true;
     /** Monotonic clocks may be negative. */
     private long nowNanos = -5000 * MILLI;
@@ -47,6 +49,7 @@ class SocketMarksTest implements SocketMarks.Socket {
 
     @Override
     public Flight flight() {
+        looks++;
         return flight;
     }
 
@@ -72,6 +75,43 @@ class SocketMarksTest implements SocketMarks.Socket {
         renewable = false;
         pass(25);
         assertThat(dscp).isZero();
+    }
+
+    @Test
+    void thousandsOfSocketsTakeTurnsAndEachStallIsStillFound() {
+        SimpleMeterRegistry metrics = steerMany(2000);
+        looks = 0;
+        pass(25);
+        assertThat(looks).isEqualTo(500);
+
+        pass(500);
+        flight = new Flight(10, 0, 200 * MILLI, 200 * MILLI, 210 * MILLI);
+        pass(200);
+        assertThat(metrics.get("foreflow_marked_stalls").functionCounter().count())
+                .isEqualTo(2000);
+    }
+
+    @Test
+    void aSlowReadersNewPacketIsNoStallHoweverLongAgoTheLastLookWas() {
+        flight = new Flight(0, 1000, 900 * MILLI, 900 * MILLI, 210 * MILLI);
+        steer(1, 0);
+        pass(25);
+
+        flight = new Flight(1, 1000, MILLI, 1100 * MILLI, 210 * MILLI);
+        marks.review(nowNanos + 200 * MILLI);
+
+        assertThat(dscp).isEqualTo(1);
+    }
+
+    private SimpleMeterRegistry steerMany(int sockets) {
+        SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+        marks.bindTo(metrics);
+        for (int socket = 0; socket < sockets; socket++) {
+            mark = marks.on(this, 1);
+            steer(1, 0);
+        }
+        assertThat(metrics.get("foreflow_marked_connections").gauge().value()).isEqualTo(sockets);
+        return metrics;
     }
 
     @Test

@@ -7,16 +7,14 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Does for one server what {@code expire-marks} has a real host's kernel do: a mark that its agent has ever given lasts no longer than a renewal. One thread. */
 final class ExpiringMarks implements AutoCloseable {
     private final DatagramChannel renewals;
     private final ByteBuffer datagram = ByteBuffer.allocateDirect(MarkRenewal.BYTES);
-    private final Map<Integer, Long> endNanosByClientPort = new HashMap<>();
     private final BitSet given = new BitSet();
+    private long endNanos;
 
     ExpiringMarks(InetSocketAddress server) {
         try {
@@ -27,10 +25,9 @@ final class ExpiringMarks implements AutoCloseable {
         }
     }
 
-    boolean allows(int clientPort, int dscp) {
+    boolean allows(int dscp) {
         readRenewals();
-        Long endNanos = endNanosByClientPort.get(clientPort);
-        return !given.get(dscp) || (endNanos != null && endNanos - System.nanoTime() > 0);
+        return !given.get(dscp) || endNanos - System.nanoTime() > 0;
     }
 
     void readRenewals() {
@@ -41,9 +38,7 @@ final class ExpiringMarks implements AutoCloseable {
                     if (renewal.millis() > 0) {
                         given.set(renewal.dscp());
                     }
-                    endNanosByClientPort.put(
-                            renewal.clientPort(),
-                            renewal.sentNanos() + TimeUnit.MILLISECONDS.toNanos(renewal.millis()));
+                    endNanos = renewal.sentNanos() + TimeUnit.MILLISECONDS.toNanos(renewal.millis());
                 }
             }
         } catch (IOException e) {

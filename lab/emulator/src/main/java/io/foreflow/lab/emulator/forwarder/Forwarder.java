@@ -152,7 +152,7 @@ public final class Forwarder implements AutoCloseable {
                 client,
                 () -> {
                     int dscp = sockets.dscp(server, own);
-                    return dscp != 0 && marks.allows(own.getPort(), dscp) ? dscp : 0;
+                    return dscp != 0 && marks.allows(dscp) ? dscp : 0;
                 },
                 topology.spines(),
                 rehashes ? Optional.of(slowFlows) : Optional.empty());

@@ -18,11 +18,11 @@ class ExpiringMarksTest {
                 DatagramChannel agent = DatagramChannel.open()) {
             InetSocketAddress server = new InetSocketAddress("127.0.0.1", ports.next());
             try (ExpiringMarks marks = new ExpiringMarks(server)) {
-                MarkRenewal over = new MarkRenewal(server.getPort(), 5000, 100, 7, System.nanoTime() - 100_000_000);
+                MarkRenewal over = new MarkRenewal(server.getPort(), 100, 7, System.nanoTime() - 100_000_000);
                 agent.send(ByteBuffer.wrap(over.bytes()), server);
 
-                await().until(() -> !marks.allows(5000, 7));
-                assertThat(marks.allows(5000, 9)).isTrue();
+                await().until(() -> !marks.allows(7));
+                assertThat(marks.allows(9)).isTrue();
             }
         }
     }

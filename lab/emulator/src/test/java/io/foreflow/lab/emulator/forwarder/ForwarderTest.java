@@ -124,11 +124,11 @@ class ForwarderTest {
         try (Socket client = dial();
                 Socket served = server.accept();
                 DatagramChannel agent = DatagramChannel.open()) {
-            MarkRenewal old = new MarkRenewal(port, served.getPort(), 100, 1, System.nanoTime() - 100_000_000);
+            MarkRenewal old = new MarkRenewal(port, 100, 1, System.nanoTime() - 100_000_000);
             agent.send(ByteBuffer.wrap(old.bytes()), server.getLocalSocketAddress());
             assertThat(routeWith(1, served, client)).containsExactly(Steering.HASHED, 0);
 
-            MarkRenewal fresh = new MarkRenewal(port, served.getPort(), 60_000, 1, System.nanoTime());
+            MarkRenewal fresh = new MarkRenewal(port, 60_000, 1, System.nanoTime());
             agent.send(ByteBuffer.wrap(fresh.bytes()), server.getLocalSocketAddress());
             assertThat(routeWith(1, served, client)).containsExactly(1, 0);
         }
