@@ -2,12 +2,23 @@
 
 **Found by** a model that tested the fixes to marks.
 
-**How it showed.** With no fault, marks came off 14,000 to 22,000 times in 10 s. [Expiry](../expiring-marks.md) brought this.
+**How it showed.** With no fault, marks came off 14,000 to 22,000 times in 10 s on a busy machine. [Expiry](../expiring-marks.md) brought this.
 
-**Cause.** The event loop sent two datagrams for each connection every 25 ms, and so renewed the hook's lease late.
+**Cause.** Every 25 ms the event loop read each socket's state and sent a datagram for it, and so renewed leases late. The kernel knew a connection by its client's port alone,
+so ending one mark also ended that of another host's connection from the same port number.
 
-**Fix.** Only in part, so it is open. A mark is now renewed only when the lease's end has moved, and the second datagram is sent once for all connections. Three runs then had 8,700 to 19,300 stalls, on a busy machine.
-Reviewing 256 connections at a time gave 5,600 to 15,200. With no pause between rounds it gave 3,400 and 5,300, but took a whole core. Neither was kept.
-One renewal for all of a server's connections has not been tried.
+**Fix.** The kernel keeps one time for each server, and nothing for a connection. Two things replace what that gave.
+A server that does not obey an order to unmark is renewed no more. And a renewal covers no socket without an owner, so a killed server's marks do not return with its successor.
+The loop also reads at most 500 sockets at a time, and no longer takes a packet that was sent just before a late look for a stall.
 
-**Test.** None yet. Only the finder's script shows it.
+| 2,000 slow readers of Spark's service, on four cores | Stalls in 10 s | The agent's share of a core |
+|---|---|---|
+| Before, one run | 3,357 | 56% |
+| After, two runs | 0 | 25% |
+
+While each connection had its own renewal, reviewing 256 at a time had left 5,600 to 15,200 stalls.
+
+**Cost.** Beyond 500 connections a stall is noticed later: with 2,000, by up to 0.2 s. A paused server's stalled connection keeps its mark for up to 190 ms, where it lost it at once.
+The lab's forwarder does not know a socket's owner.
+
+**Test.** `HookedMarksTest.oneRenewalServesAllOfAServersConnections` and the two after it, `SocketMarksTest.thousandsOfSocketsTakeTurnsAndEachStallIsStillFound` and the next, and `MarkExpiryTest`'s replaced server.
