@@ -8,6 +8,8 @@
 
 **Fix.** An older authority is one of `Succession`'s troubles. The leader waits 10 s for an heir that reaches as many agents, and 60 s for one that reaches over half as many. Others get no office. To demand as many would let one unreachable host keep the change from all the rest.
 
-**Cost.** While the only replica with the new key misses some hosts, office still goes there and back, less and less often, down to once in five minutes.
+Office then still went there and back every five minutes, since the heir gave it up for the sake of the few hosts that it missed. It now does that only for a peer with the same authority.
 
-**Test.** `SuccessionTest.aNewerAuthorityWinsNoOfficeForAPeerThatIsCutOff`, and the two after it.
+**Cost.** Hosts that the only replica with the new key cannot reach work alone until another replica gets it.
+
+**Test.** `SuccessionTest.aNewerAuthorityWinsNoOfficeForAPeerThatIsCutOff`, and the three after it.

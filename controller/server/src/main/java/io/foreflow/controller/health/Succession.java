@@ -42,8 +42,13 @@ final class Succession {
      */
     record Service(boolean stalled, int reached, int served, boolean excused) {}
 
-    /** A fit replica, with the number of agents that it reaches. */
-    record Peer(int reached, boolean hasNewerAuthority) {}
+    /**
+     * A fit replica.
+     *
+     * @param reached agents that it exchanges messages with
+     * @param authorityNewerSeconds than the leader's, and negative if it signs with an older one
+     */
+    record Peer(int reached, long authorityNewerSeconds) {}
 
     record Heir(int replica, int reached, String reason) {}
 
@@ -165,7 +170,7 @@ final class Succession {
                     Trouble.UNSERVED,
                     UNSERVED_PATIENCE_LOOKS,
                     "it reaches " + peerReached + " agents, and only " + own.served() + " hold a lease"));
-        } else if (peer.hasNewerAuthority() && (gain >= 0 || 2 * peerReached > own.reached())) {
+        } else if (peer.authorityNewerSeconds() > 0 && (gain >= 0 || 2 * peerReached > own.reached())) {
             // Hosts hear of a new authority only from the leader, so one that has missed it would have them all locked
             // out.
             return Optional.of(
@@ -173,7 +178,8 @@ final class Succession {
                             Trouble.OUTDATED,
                             gain >= 0 ? OUTDATED_PATIENCE_LOOKS : FEW_HOSTS_PATIENCE_LOOKS,
                             "it signs with a newer authority. Give this controller the newest authority.pem and authority.key"));
-        } else if (gain > 0) {
+        } else if (gain > 0 && peer.authorityNewerSeconds() == 0) {
+            // A peer with an older authority would hand office back.
             int looks = Math.min(FEW_HOSTS_PATIENCE_LOOKS, PATIENCE_LOOKS * peerReached / (2 * gain));
             return Optional.of(new Grounds(Trouble.FEW_HOSTS, looks, reaches(own, peerReached)));
         }

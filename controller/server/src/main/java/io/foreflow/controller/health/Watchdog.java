@@ -196,7 +196,7 @@ public final class Watchdog {
             if (note.fit() || (logStalled && note.running())) {
                 fitPeers.put(
                         replica,
-                        new Succession.Peer(note.reached().cardinality(), note.authoritySeconds() > authoritySeconds));
+                        new Succession.Peer(note.reached().cardinality(), note.authoritySeconds() - authoritySeconds));
             }
         });
         succession.look(service(status, own.cardinality(), nowNanos), fitPeers).ifPresent(heir -> {

@@ -52,31 +52,46 @@ class SuccessionTest {
         for (int look = 0; look < 100; look++) {
             assertThat(succession.look(
                             new Succession.Service(true, 9, 9, false),
-                            look % 5 == 0 ? Map.of() : Map.of(1, new Succession.Peer(9, false))))
+                            look % 5 == 0 ? Map.of() : Map.of(1, new Succession.Peer(9, 0))))
                     .isEmpty();
         }
     }
 
     @Test
     void aNewerAuthorityWinsNoOfficeForAPeerThatIsCutOff() {
-        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(4, true), 600))
+        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(4, 1), 600))
                 .isEmpty();
     }
 
     @Test
     void aNewerAuthorityMovesOfficeLessAndLessOften() {
-        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(9, true), 600))
+        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(9, 1), 600))
                 .containsExactly(10, 30, 70, 150, 310);
     }
 
     @Test
     void aNewerAuthorityWaitsLongerIfAFewHostsWouldLoseTheirLeader() {
-        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(8, true), 600))
+        assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(8, 1), 600))
                 .containsExactly(60, 180, 420);
     }
 
+    @Test
+    void officeNeverGoesBothWaysBetweenAnOlderAndANewerAuthority() {
+        for (int newer = 0; newer <= 12; newer++) {
+            boolean there = !handoverSeconds(
+                            new Succession.Service(false, 10, 10, false), new Succession.Peer(newer, 1), 600)
+                    .isEmpty();
+            boolean back = !handoverSeconds(
+                            new Succession.Service(false, newer, newer, false), new Succession.Peer(10, -1), 600)
+                    .isEmpty();
+
+            assertThat(there).as("to one that reaches %d of 10", newer).isEqualTo(newer > 5);
+            assertThat(back).as("from one that reaches %d of 10", newer).isEqualTo(newer <= 5);
+        }
+    }
+
     private List<Integer> handoverSeconds(Succession.Service own, int peerReached, int seconds) {
-        return handoverSeconds(own, new Succession.Peer(peerReached, false), seconds);
+        return handoverSeconds(own, new Succession.Peer(peerReached, 0), seconds);
     }
 
     private List<Integer> handoverSeconds(Succession.Service own, Succession.Peer peer, int seconds) {
