@@ -12,4 +12,6 @@ Both connections must be on one shard, and from 400 hosts there are several. So 
 
 **Cost.** The lease still lapses for a moment if a host dials from another address than its topology's, or if the leader has gained a shard between the two connections. No large cluster was timed with this: the benchmark's agents dial from one address.
 
-**Test.** `RelayTest.anAgentKeepsItsLeaseAsItMovesToARelay`, with one shard and with five, and `SeatingTest`.
+Keeping a rack on its old shard would end the second, but a new shard would then get no socket of any old rack, which `SeatingTest.aNewLoopGetsSocketsOfOldRacks` forbids. A socket gets its thread before it has said who it is, or that it is a trunk. So both need a session or a socket that can change threads, which was not built.
+
+**Test.** `RelayTest.anAgentKeepsItsLeaseAsItMovesToARelay`, with one shard and with five, and `SeatingTest`, whose `aRelaysTrunkJoinsItsRacksSocketsThoughALoopHasComeIntoUse` is expected to fail.

@@ -8,10 +8,9 @@
 
 **Fix.** Silence counts only up to the shard's last sweep. Each trouble must last for its own time, or all together for 10 s. The large runs were not repeated.
 
-The dialling is [still open](../../docs/known-issues.md). We let an agent wait up to 6 s once a new connection had not helped. That ended it, but agents came back later after a cut, and `RollCallTest` failed.
+A controller that is behind is as slow over the TLS handshake, so an agent now waits longer on a connection whose handshake took seconds. It therefore dials once more, and then stays.
+Waiting longer whenever a new connection had not helped was tried first. Agents then came back later after a cut, and `RollCallTest` failed.
 
-We also suspected that agents whom a swamped planner had dropped came back too soon. A test showed that no session begins while the planner is late.
+**Cost.** A leader whose troubles take turns keeps office for up to 10 s. A connection that dies between a slow handshake and its first prompt answer is replaced after up to 9 s, and not 2. Without TLS, which only loopback allows, or when answers take over 9 s, agents still dial again.
 
-**Cost.** A leader whose troubles take turns keeps office for up to 10 s.
-
-**Test.** `LateShardTest` and `OverloadTest`, whose `agentsStopDiallingAgainWhenEveryAnswerTakesSeconds` is expected to fail.
+**Test.** `LateShardTest`, `OverloadTest`, whose simulated connections now take a round trip to open, and `RelayTest.anAgentKeepsItsConnectionToAControllerThatTakesSecondsOverEveryAnswer`, with real TLS.

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatingTest {
     private final Seating seating = new Seating(12);
@@ -41,6 +42,14 @@ class SeatingTest {
     void aNewLoopGetsSocketsOfOldRacks() {
         assertThat(loopsOf(Stream.of("a1", "b1"), 1)).containsExactly(0, 0);
         assertThat(loopsOf(Stream.of("a2", "a1"), 2)).containsExactly(1, 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a new loop would then get no socket of an old rack", withExceptions = AssertionError.class)
+    void aRelaysTrunkJoinsItsRacksSocketsThoughALoopHasComeIntoUse() {
+        int straight = seating.take("a2", 1).loop();
+
+        assertThat(seating.take("a1", 2).loop()).isEqualTo(straight);
     }
 
     @Test

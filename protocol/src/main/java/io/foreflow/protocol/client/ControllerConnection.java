@@ -232,7 +232,8 @@ final class ControllerConnection {
         }
         current = attempt;
         dialling = null;
-        receiver.connected(controller, System.nanoTime());
+        long nowNanos = System.nanoTime();
+        receiver.connected(controller, nowNanos - attempt.beganNanos, nowNanos);
         if (closed) {
             attempt.hangUp();
         }
@@ -469,7 +470,8 @@ final class ControllerConnection {
                 return false;
             }
             trusted = true;
-            trusted(this, first.getObjection().isEmpty());
+            // A refusal says nothing of the cluster.
+            trusted(this, first.getObjection().isEmpty() || first.getReplicas() > 0);
             return true;
         }
     }

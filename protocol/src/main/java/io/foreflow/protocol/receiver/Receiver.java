@@ -161,7 +161,12 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     }
 
     public final void connected(int controller, long nowNanos) {
-        replicas.connected(controller, nowNanos);
+        connected(controller, 0, nowNanos);
+    }
+
+    /** The time that TLS took shows how far behind the controller is. */
+    public final void connected(int controller, long handshakeNanos, long nowNanos) {
+        replicas.connected(controller, handshakeNanos, nowNanos);
     }
 
     public final void disconnected(int controller, long nowNanos) {
@@ -213,7 +218,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             }
             return;
         }
-        replicas.heard(controller, message);
+        replicas.heard(controller, message, nowNanos);
         Epoch epoch = new Epoch(message.getTerm(), message.getSequence());
         if (message.hasStanding()) {
             standing(controller, replicas.claims(controller, message.getStanding()), nowNanos);
@@ -298,7 +303,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             end(Lapse.SUPERSEDED, nowNanos);
         } else if (session != null
                 && controller == session.controller
-                && ++session.answersWithoutFrame > ANSWERS_WITHOUT_FRAME_MAX) {
+                && ++session.answersWithoutFrame > ANSWERS_WITHOUT_FRAME_MAX + replicas.graceOf(controller)) {
             replicas.reconnect(controller);
         }
         // A new leader is asked at once. One that has been tried waits for a tick, and for the backoff.
@@ -371,7 +376,9 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             return;
         }
         current.gapSequence = 0;
-        current.answersWithoutFrame = 0;
+        if (held.isOlderThan(epoch)) {
+            current.answersWithoutFrame = 0;
+        }
         current.lease.renew(stamp.nonce(), excerpt.getShortenedNanos());
         accept(current, epoch, BodyCase.FRAME, nowNanos);
         if (excerpt.getEnd() > current.position) {

@@ -21,6 +21,9 @@ final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     private static final int UNANSWERED_PROBES_MAX = 2;
 
+    /** A controller closes a connection that has been silent for ten probes' time. */
+    private static final int GRACE_MAX = 7;
+
     private static final class Replica {
         boolean connected;
         long leadingTerm;
@@ -28,7 +31,14 @@ final class Replicas {
         OptionalLong toldTerm = OptionalLong.empty();
 
         long probeDueNanos;
+        /** Those that were due and not sent count too. */
         int unansweredProbes;
+
+        /** For how many probes' time more it is waited for, from a slow handshake until a prompt answer. */
+        int grace;
+
+        int owedAnswers;
+        long greetedNanos;
     }
 
     private final Replica[] replicas;
@@ -60,12 +70,15 @@ final class Replicas {
         hello = next.build();
         for (int controller = 0; controller < replicas.length; controller++) {
             if (replicas[controller].connected) {
+                replicas[controller].owedAnswers++;
                 wire.send(controller, hello);
             }
         }
     }
 
-    void connected(int controller, long nowNanos) {
+    /** A controller that was slow over the handshake will answer as slowly, and another handshake would only add to its load. */
+    void connected(int controller, long handshakeNanos, long nowNanos) {
+        replicas[controller].grace = (int) Math.min(GRACE_MAX, 2 * (handshakeNanos / Protocol.PROBE_NANOS));
         replicas[controller].connected = true;
         probe(controller, nowNanos);
     }
@@ -82,7 +95,7 @@ final class Replicas {
     }
 
     /** A replica tells of a new term unasked, so that does not show that it hears this node. */
-    void heard(int controller, FromController message) {
+    void heard(int controller, FromController message, long nowNanos) {
         Replica replica = replicas[controller];
         String objection = message.getClose().getObjection();
         if (!objection.isEmpty() && !objection.equals(lastRefusal)) {
@@ -98,11 +111,22 @@ final class Replicas {
         if (!unasked) {
             replica.unansweredProbes = 0;
         }
+        if (message.hasStanding()
+                && !unasked
+                && --replica.owedAnswers <= 0
+                && nowNanos - replica.greetedNanos < Protocol.PROBE_NANOS) {
+            replica.grace = 0;
+        }
+    }
+
+    int graceOf(int controller) {
+        return replicas[controller].grace;
     }
 
     /** A lease says more of a connection than a probe could. */
     void postponeProbe(int controller, long nowNanos) {
         replicas[controller].unansweredProbes = 0;
+        replicas[controller].grace = 0;
         replicas[controller].probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
     }
 
@@ -154,6 +178,10 @@ final class Replicas {
             }
             if (replica.unansweredProbes < UNANSWERED_PROBES_MAX) {
                 probe(controller, nowNanos);
+            } else if (replica.unansweredProbes < UNANSWERED_PROBES_MAX + replica.grace) {
+                // A third greeting would tell the controller that it has been heard.
+                replica.unansweredProbes++;
+                replica.probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
             } else {
                 reconnect(controller);
             }
@@ -163,6 +191,8 @@ final class Replicas {
     private void probe(int controller, long nowNanos) {
         replicas[controller].unansweredProbes++;
         replicas[controller].probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
+        replicas[controller].owedAnswers++;
+        replicas[controller].greetedNanos = nowNanos;
         Epoch epoch = held.get();
         ToController.Builder greeting = hello.toBuilder();
         greeting.getHelloBuilder().setHeldTerm(epoch.term()).setHeldSequence(epoch.sequence());

@@ -32,7 +32,7 @@ final class Session {
     /** Of the last frame that showed a gap in the feed, or 0 if a later one has not. */
     long gapSequence;
 
-    /** How many probes the leader has answered since its last frame came. */
+    /** How many probes the leader has answered since its last new frame came. */
     int answersWithoutFrame;
 
     private @Nullable Seal seal;

@@ -4,12 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.protocol.receiver.ControllerLinks;
 import io.foreflow.protocol.receiver.Receiver;
+import io.foreflow.protocol.receiver.ReceiverIo;
+import io.foreflow.protocol.receiver.Safeguards;
 import io.foreflow.protocol.receiver.SwitchReceiver;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
@@ -17,11 +29,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +46,7 @@ import org.junit.jupiter.api.Test;
  * A controller that was cut off may lead a moment after the cut ends, so a receiver must not be long in dialling it. The test
  * reads the timers that are set, and no clock.
  */
-class RedialTest {
+class RedialTest implements ControllerLinks {
     private final BlockingQueue<Long> timersMillis = new LinkedBlockingQueue<>();
     private final List<Socket> queued = new ArrayList<>();
     private final EventLoop loop =
@@ -43,6 +57,12 @@ class RedialTest {
                     return super.schedule(task, delay, unit);
                 }
             };
+
+    @Override
+    public void send(int controller, ToController message) {}
+
+    @Override
+    public void reconnect(int controller) {}
 
     @AfterEach
     void stop() throws IOException {
@@ -78,6 +98,31 @@ class RedialTest {
         }
     }
 
+    @Test
+    void aDifferingTopologyThatIsNoRefusalDoesNotLengthenThePause() throws Exception {
+        Standing.Builder standing = Standing.newBuilder()
+                .setVersion(Protocol.VERSION)
+                .setReplicas(1)
+                .setObjection("it differs");
+        FromController answer =
+                FromController.newBuilder().setStanding(standing).build();
+        Channel controller = Network.PLAIN.listen(
+                loop, Address.loopback(0), channel -> channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelActive(ChannelHandlerContext context) {
+                        MessageWriter.send(channel, answer).addListener(ChannelFutureListener.CLOSE);
+                    }
+                }));
+        dial(((InetSocketAddress) controller.localAddress()).getPort());
+
+        int shortPauses = 0;
+        for (int timer = 0; timer < 20; timer++) {
+            long millis = timersMillis.take();
+            shortPauses += millis >= 25 && millis <= 50 ? 1 : 0;
+        }
+        assertThat(shortPauses).isGreaterThanOrEqualTo(5);
+    }
+
     /** The kernel then drops every new connection's first packet, as a cut does. */
     private void fillQueue(ServerSocket server) throws IOException {
         try {
@@ -97,7 +142,8 @@ class RedialTest {
         Receiver receiver = new SwitchReceiver(
                 NodeId.parse("spine0").orElseThrow(),
                 rules -> {},
-                new Connections(loop, access).surroundings(History.NONE),
+                new ReceiverIo(
+                        1, this, new Random(1), History.NONE, Safeguards.STANDARD, access.topology(), access.ciphers()),
                 0);
         loop.execute(new ControllerConnection(loop, access, 0, 0, receiver)::start);
     }

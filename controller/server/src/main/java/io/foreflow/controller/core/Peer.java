@@ -43,6 +43,9 @@ public final class Peer {
     /** About two seconds. Leases that keep lapsing sooner are no service. */
     private static final int NONCES_OF_A_LASTING_LEASE = 40;
 
+    /** TCP loses nothing, so a way on which this many sessions in a row miss messages has a bad relay. */
+    private static final int BROKEN_SESSIONS_MAX = 2;
+
     final IoShard shard;
 
     private final PeerChannel connection;
@@ -51,6 +54,7 @@ public final class Peer {
     private long lastSessionId = Long.MIN_VALUE;
     private long heardNanos;
     private long greetings;
+    private int brokenSessions;
     private String objection = "";
     private TopologySummary topology = TopologySummary.getDefaultInstance();
 
@@ -141,12 +145,13 @@ public final class Peer {
 
     void sweep(long nowNanos) {
         if (session != null && shard.readUntilNanos() - session.lastNonceNanos > Protocol.SESSION_SILENCE_NANOS) {
-            close(session.id);
+            closeBroken(session);
         }
         // An agent without a lease sends greetings, which mark it instead.
         if (session != null && session.isAgent() && session.leasedNonces > 0) {
             shard.watchdog.reached.mark(session.host(), nowNanos);
             if (session.leasedNonces >= NONCES_OF_A_LASTING_LEASE) {
+                brokenSessions = 0;
                 shard.watchdog.served.mark(session.host(), nowNanos);
             }
             session.leasedNonces = 0;
@@ -239,13 +244,15 @@ public final class Peer {
             session = new Session(message.getSession(), from, term, this, new Subscriber(connection));
         }
         Session current = session;
-        if (current == null || current.id != message.getSession() || message.getIndex() > current.received) {
+        if (current == null || current.id != message.getSession()) {
             if (!message.hasClose()) {
                 close(message.getSession());
             }
         } else if (message.getIndex() == current.received) {
             current.received++;
             handle(current, message, nowNanos);
+        } else if (message.getIndex() > current.received && !message.hasClose()) {
+            closeBroken(current);
         }
     }
 
@@ -357,6 +364,14 @@ public final class Peer {
     private void require(boolean allowed, ToController message) throws BadMessageException {
         if (!allowed) {
             throw new BadMessageException(node + " may not send " + message.getBodyCase() + " now");
+        }
+    }
+
+    /** An agent that loses its connection tries another relay. */
+    private void closeBroken(Session broken) {
+        close(broken.id);
+        if (broken.isAgent() && ++brokenSessions >= BROKEN_SESSIONS_MAX) {
+            connection.close();
         }
     }
 

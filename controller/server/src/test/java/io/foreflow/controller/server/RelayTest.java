@@ -284,6 +284,19 @@ class RelayTest {
     }
 
     @Test
+    void anAgentKeepsItsConnectionToAControllerThatTakesSecondsOverEveryAnswer() throws IOException {
+        SlowReading reading = listenAgain();
+        reading.delayMillis = 2500;
+        AgentClient client = agent(0, new RecordedGuidance());
+
+        patiently()
+                .until(() -> reading.connections.size() > 1
+                        || statusOf(client).session().term() > 0);
+
+        assertThat(reading.connections).hasSize(1);
+    }
+
+    @Test
     void anAgentGoesBackToItsSlowRelayIfTheControllerBecomesSlowToo() throws IOException {
         SlowReading reading = listenAgain();
         EventLoop slow = relayLoops.next();

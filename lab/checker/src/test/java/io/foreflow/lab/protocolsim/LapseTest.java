@@ -107,11 +107,34 @@ class LapseTest {
     }
 
     @Test
+    void agentsLeaveARelayThatPassesOnOneFrameAgainAndAgain() {
+        world.relays.get(0).repeatsAFrame = true;
+
+        requireLeasesBackForGood();
+    }
+
+    @Test
+    void agentsLeaveARelayThatPassesOnEverythingButSealedNonces() {
+        world.relays.get(0).dropsSealedNonces = true;
+
+        requireLeasesBackForGood();
+    }
+
+    @Test
     void agentsLeaveARelayThatPassesOnEverythingButFrames() {
         world.relays.get(0).play(RelayMachine.Trick.DROPS_FRAMES, 60 * SECOND);
+
+        requireLeasesBackForGood();
+    }
+
+    private void requireLeasesBackForGood() {
         world.time.runFor(200 * MS);
         assertThat(world.allLeasedAfter(0)).isFalse();
 
-        world.time.demand("leases are back", 6 * SECOND, () -> world.allLeasedAfter(0));
+        world.time.runFor(6 * SECOND);
+        for (int look = 0; look < 30; look++) {
+            assertThat(world.allLeasedAfter(0)).isTrue();
+            world.time.runFor(100 * MS);
+        }
     }
 }

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that is behind must not be given more work for it. */
 class OverloadTest {
+    private static final Weather.Spell SLOW_ANSWERS =
+            new Weather.Spell((from, to) -> from instanceof AgentMachine, 0, 0, 1, 4 * SECOND, 4 * SECOND + 1);
+
     private World world;
 
     @AfterEach
@@ -36,21 +38,34 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an agent cannot tell a slow controller from a dead connection",
-            withExceptions = AssertionError.class)
     void agentsStopDiallingAgainWhenEveryAnswerTakesSeconds() {
         world = new World(1, 1);
+        world.shakesHands = true;
         ControllerMachine leader = world.startFor(5 * SECOND);
         List.copyOf(leader.lines).forEach(Line::close);
-        world.weather.cast(
-                new Weather.Spell((from, to) -> from instanceof AgentMachine, 0, 0, 1, 4 * SECOND, 4 * SECOND + 1),
-                60 * SECOND);
+        world.weather.cast(SLOW_ANSWERS, 60 * SECOND);
         world.time.runFor(30 * SECOND);
         List<Line> lines = List.copyOf(leader.lines);
 
         world.time.runFor(20 * SECOND);
 
         assertThat(leader.lines).isNotEmpty().isSubsetOf(lines);
+    }
+
+    @Test
+    void onceAnswersArePromptAgainADeadConnectionIsReplacedAsSoonAsBefore() {
+        world = new World(1, 3);
+        world.shakesHands = true;
+        world.startFor(5 * SECOND);
+        world.controllers.forEach(each -> List.copyOf(each.lines).forEach(Line::close));
+        world.weather.cast(SLOW_ANSWERS, 20 * SECOND);
+        world.time.runFor(40 * SECOND);
+        AgentMachine agent = world.agents.get(0);
+        int reconnections = agent.reconnections;
+
+        world.weather.cast(Weather.Spell.cut((from, to) -> to == agent), 10 * SECOND);
+        world.time.runFor(3300 * MS);
+
+        assertThat(agent.reconnections - reconnections).isEqualTo(3);
     }
 }

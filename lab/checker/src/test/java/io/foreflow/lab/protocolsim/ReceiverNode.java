@@ -25,6 +25,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
 
     Life.Strand loop;
     Receiver receiver;
+    int reconnections;
 
     private Line[] lines;
     private Routes[] routes;
@@ -128,6 +129,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     @Override
     public final void reconnect(int controller) {
         Line line = Objects.requireNonNull(lines[controller]);
+        reconnections++;
         line.hangUp();
         lost(line, controller);
     }
@@ -169,12 +171,27 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
         loop.schedule(this::tick, receiver.tick(time.now()));
     }
 
+    private void dial(ControllerMachine server, int controller) {
+        Line line = new Line(this, nextRelay(routes[controller]), server);
+        lines[controller] = line;
+        long dialledNanos = time.now();
+        Runnable open = () -> {
+            if (lines[controller] == line) {
+                receiver.connected(controller, time.now() - dialledNanos, time.now());
+            }
+        };
+        if (world.shakesHands) {
+            world.weather.send(this, server, () -> world.weather.send(server, this, () -> loop.execute(open)));
+        } else {
+            open.run();
+        }
+    }
+
     private void connect() {
         for (ControllerMachine server : world.controllers) {
             int controller = server.id.index();
             if (lines[controller] == null && server.life.isAlive()) {
-                lines[controller] = new Line(this, nextRelay(routes[controller]), server);
-                receiver.connected(controller, time.now());
+                dial(server, controller);
             }
         }
     }

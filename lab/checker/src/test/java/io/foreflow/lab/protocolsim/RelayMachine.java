@@ -32,6 +32,12 @@ final class RelayMachine extends Node {
 
     final List<Line> lines = new ArrayList<>();
 
+    /** In the place of each frame it passes on the last one again. */
+    boolean repeatsAFrame;
+
+    /** A leader ignores an old nonce, so this is also what passing one on in the place of each new one comes to. */
+    boolean dropsSealedNonces;
+
     private final List<Runnable> held = new ArrayList<>();
     private Life.Strand loop;
     private Trick trick;
@@ -61,6 +67,9 @@ final class RelayMachine extends Node {
     }
 
     void up(Line line, ToController message, Runnable onward) {
+        if (dropsSealedNonces && !message.getSealedNonce().isEmpty()) {
+            return;
+        }
         if (time.now() >= lyingUntilNanos || trick != Trick.FORGES || !forge(line, message)) {
             hold(onward);
         }
@@ -71,6 +80,10 @@ final class RelayMachine extends Node {
             return;
         }
         if (word.message().hasFrame()) {
+            if (repeatsAFrame && line.lastFramePassedOn != null) {
+                line.fromRelay(line.lastFramePassedOn);
+                return;
+            }
             line.lastFramePassedOn = word;
         }
         line.fromRelay(word);

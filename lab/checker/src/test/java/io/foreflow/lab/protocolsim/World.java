@@ -42,6 +42,9 @@ final class World {
 
     long transfersMax;
 
+    /** Whether a receiver's connection takes a round trip to open, as with TLS. The weather must then lose nothing. */
+    boolean shakesHands;
+
     /** The seed also chooses the number of replicas, and whether there are relays. */
     World(long seed) {
         this(seed, seed % 2 == 0 ? 3 : 5);
