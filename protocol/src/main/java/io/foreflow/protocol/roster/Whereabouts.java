@@ -4,10 +4,12 @@ import io.foreflow.common.model.HadoopRacks;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.settings.Address;
+import io.foreflow.wire.roster.Member;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -32,6 +34,7 @@ final class Whereabouts {
     private final BiFunction<String, String, Optional<String>> racks;
     private final Addresses own;
     private volatile Optional<Place> last = Optional.empty();
+    private boolean hasFoundRack;
     private int looks;
 
     Whereabouts(
@@ -61,13 +64,26 @@ final class Whereabouts {
         String address = settings.address().isPresent() ? settings.address().get() : findAddress(name, known);
         looks++;
         boolean isRackDue = Integer.bitCount(looks) == 1 || looks % LOOKS_PER_RACK_MAX == 0;
-        Place place = last.filter(earlier ->
-                        earlier.address.equals(address) && !(isRackDue && earlier.rack.equals(HadoopRacks.DEFAULT)))
-                .orElseGet(() -> new Place(
-                        address,
-                        settings.rack().or(() -> racks.apply(name, address)).orElse(HadoopRacks.DEFAULT)));
+        Optional<Place> standing =
+                last.filter(earlier -> earlier.address.equals(address) && (hasFoundRack || !isRackDue));
+        if (standing.isPresent()) {
+            return standing.get();
+        }
+        Optional<String> rack = settings.rack().or(() -> racks.apply(name, address));
+        hasFoundRack = rack.isPresent() && !rack.get().equals(HadoopRacks.DEFAULT);
+        // The table or script may only be away.
+        Place place = rack.map(found -> new Place(address, found))
+                .or(() -> findListed(name, known).filter(listed -> listed.address.equals(address)))
+                .orElse(new Place(address, HadoopRacks.DEFAULT));
         last = Optional.of(place);
         return place;
+    }
+
+    private static Optional<Place> findListed(String name, Roster known) {
+        return known.members().stream()
+                .filter(member -> member.getName().equals(name))
+                .min(Comparator.comparing(member -> member.getState() == Member.State.RETIRED))
+                .map(member -> new Place(member.getAddress(), member.getRackName()));
     }
 
     private String findAddress(String name, Roster known) throws IOException {
@@ -82,7 +98,7 @@ final class Whereabouts {
         if (!new Address(found, 0).isLoopback() || controllers.stream().allMatch(Whereabouts::isWrittenAsLoopback)) {
             return found;
         }
-        // The controller is on this machine, and other machines know it by a name that is loopback only here.
+        // A controller may be on this machine, which other machines know by a name that is loopback only here.
         List<Address> others = known.members().stream()
                 .filter(member -> !member.getName().equals(name))
                 .map(member ->
@@ -90,9 +106,17 @@ final class Whereabouts {
                 .filter(other -> !other.isLoopback())
                 .limit(1)
                 .toList();
-        String facing = ThisMachine.addressOf(
-                name, Stream.concat(controllers.stream(), others.stream()).toList());
-        return new Address(facing, 0).isLoopback() ? findOuterAddress().orElse(facing) : facing;
+        List<Address> peers =
+                Stream.concat(controllers.stream(), others.stream()).toList();
+        String facing = ThisMachine.addressOf(name, peers);
+        if (!new Address(facing, 0).isLoopback()) {
+            return facing;
+        } else if (!peers.stream().allMatch(Address::isLoopback)) {
+            throw new IOException("there is no route to another machine of " + peers);
+        }
+        return findOuterAddress()
+                .or(() -> findListed(name, known).map(Place::address))
+                .orElse(facing);
     }
 
     private static boolean isWrittenAsLoopback(Address controller) {

@@ -1,30 +1,76 @@
 package io.foreflow.protocol.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.foreflow.common.model.HadoopRacks;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.protocol.roster.Whereabouts.Place;
+import io.foreflow.wire.roster.Member;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** 127.1 stands for a machine's name that its own /etc/hosts maps to loopback. */
 class WhereaboutsTest {
-    /** 127.1 stands for a machine's name that its own /etc/hosts maps to loopback. */
+    private Optional<String> rack = Optional.empty();
+    private List<String> addresses = List.of("127.0.0.1", "192.0.2.1");
+
     @ParameterizedTest
     @CsvSource({"127.1, 192.0.2.1", "localhost, 127.0.0.1", "127.0.0.1, 127.0.0.1"})
     void aHostBesideTheOnlyControllerJoinsAsLoopbackOnlyIfTheClusterIsWrittenSo(String controller, String expected)
             throws IOException {
-        Whereabouts whereabouts = new Whereabouts(
+        assertThat(under(controller).look("127.1", Roster.EMPTY).address()).isEqualTo(expected);
+    }
+
+    @Test
+    void aHostWithNoRouteToItsControllersGuessesNoAddress() {
+        assertThatIOException()
+                .isThrownBy(() -> under("[fe80::1%absent]").look("127.1", listing("192.0.2.7")))
+                .withMessageContaining("no route");
+    }
+
+    @Test
+    void aLoneHostThatHasLostItsAddressStaysWhereItIsListed() throws IOException {
+        addresses = List.of("127.0.0.1");
+
+        assertThat(under("127.1").look("127.1", listing("192.0.2.7"))).isEqualTo(new Place("192.0.2.7", "/rack1"));
+    }
+
+    @Test
+    void aHostKeepsItsListedRackUntilAnotherIsFound() throws IOException {
+        Whereabouts whereabouts = under("127.1");
+        assertThat(whereabouts.look("127.1", listing("192.0.2.1")).rack()).isEqualTo("/rack1");
+
+        rack = Optional.of("/rack2");
+        assertThat(whereabouts.look("127.1", listing("192.0.2.1")).rack()).isEqualTo("/rack2");
+    }
+
+    @Test
+    void butNotAtAnotherAddress() throws IOException {
+        assertThat(under("127.1").look("127.1", listing("192.0.2.7")))
+                .isEqualTo(new Place("192.0.2.1", HadoopRacks.DEFAULT));
+    }
+
+    private static Roster listing(String address) {
+        Member member = Member.newBuilder()
+                .setName("127.1")
+                .setAddress(address)
+                .setRackName("/rack1")
+                .build();
+        return new Roster(1, List.of(member), Roster.EMPTY.charter());
+    }
+
+    private Whereabouts under(String controller) {
+        return new Whereabouts(
                 SettingsFile.parse("{token: token.pem}", JoinSettings.class),
                 List.of(new Address(controller, 7600)),
-                (name, address) -> Optional.empty(),
-                () -> Stream.of(
-                        InetAddress.getLoopbackAddress(), InetAddress.getByAddress(new byte[] {(byte) 192, 0, 2, 1})));
-
-        assertThat(whereabouts.look("127.1", Roster.EMPTY).address()).isEqualTo(expected);
+                (name, address) -> rack,
+                () -> addresses.stream()
+                        .map(own -> new Address(own, 0).resolve().getAddress()));
     }
 }

@@ -1,0 +1,13 @@
+# A lost address or a missing rack table renumbered a host
+
+**Found by** a model that tested the core.
+
+**How it showed.** A host whose name maps to loopback was without its address for 8 s, or its agent started while Hadoop's rack table was away. It moved to `/default-rack` and back, and its agent restarted twice, which cancels its transfers.
+
+**Cause.** With no route, `Whereabouts` went on as if the controller were on this machine, and took loopback or any other card's address. It also took a table that gave no answer for the answer `/default-rack`.
+
+**Fix.** Only a host that knows of no other machine guesses its address. With no answer about its rack, a host stays where it is listed, and goes on asking.
+
+**Cost.** A host whose rack is no longer named anywhere keeps it, until its address changes or it is given `/default-rack`.
+
+**Test.** `WhereaboutsTest`.
