@@ -1,10 +1,12 @@
 # No hold of a minute, with no excuses
 
-**Problem.** The promise was that no hold lasts a minute while each disk can serve its queue in that time. `HoldAudit` had come to excuse time behind the network, swamped links and
+**Problem.** The promise is that no hold lasts a minute while each disk can serve its queue in that time. `HoldAudit` had come to excuse time behind the network, swamped links and
 disks with 54 s of work, and it skipped nights with faults. We took all of that out. A fault now counts only for the time that it takes from a disk.
-Of 1,200 random nights and some 40 hard ones, 51 then failed, 36 of them with faults. Most held a stopped reader's fetches until the last limit, at a disk with a few seconds of work.
+Of 1,200 random nights and some 40 hard ones, 51 then failed. Most held a stopped reader's fetches until the last limit, at a disk with a few seconds of work.
 
-**Decision.** At 59 s the scheduler lets a fetch go, unless that could collapse its disk. [The manual](../docs/internals/planning.md#no-fetch-starves) has the rule.
+**Decision.** At 59 s the scheduler lets a fetch go, unless its disk is swamped or hung. [The manual](../docs/internals/planning.md#no-fetch-starves) has the rule.
+
+## The first rule
 
 These are single simulated runs of the 89 nights that had a hold of 57 s or more. Makespans are against the code before.
 
@@ -15,17 +17,30 @@ These are single simulated runs of the 89 nights that had a hold of 57 s or more
 | Its disk has not had a minute's work since it came | 18 | +0.5% | +39% |
 | The same, or under 20 s now. Stuck connections go at a silent disk too | 3 | +1.4% | +38% |
 | The same with 5 s | 4 | +0.8% | +50% |
-| **That, and only while the disk can bear another connection** | 4 | under +0.6% | +5% |
+| That, and only while the disk can bear another connection | 4 | under +0.6% | +5% |
 
-A connection that has taken no byte for 20 s now gets its fetches whatever its disk has, since stopped readers also spoil the disk's measured rate.
+We first chose the last row. With it, 21 of the 4,000 nights from seed 5000000 failed, and so did three nights on slow links.
 
-With the last row but one, `knee-2`, `forty-hosts` and `huge-blocks` did not change, and `slow-disks` went from 344 to 337 s.
+## Why those failed
 
-**What is left.** In three nights slow links keep fetches waiting at a disk that has, or seems to have, no room for them. The fourth is the collapse after [the last limit](last-limit.md) with 8 MB.
-Letting more go made it worse: seed 700000006577 then had 5,145 holds of a minute in place of 2,090. That night is sensitive in any case. With 20, 100, 500 and 4,000 MB in place of its 5, the rule costs it 18, 8, 5 and 2%,
-and only the last has no such hold. The first two have more than before.
+| Cause | Mend |
+|---|---|
+| [Blocks behind another on their connection seemed to wait for the disk](bugs/queued-blocks-make-disk-seem-hung.md), which so seemed hung or very slow | They no longer count |
+| The disk could bear no further connection, which the promise does not excuse | That condition has gone |
+| A disk that had collapsed seemed to have minutes of work | Its work is judged at the best rate that it gave to few streams. A lower rate is believed after 10 s with no more streams than it bears |
+| A disk with 59 s of work was measured at just over 60 | It is swamped from 69 s |
+| A fetch waited in its stream behind an older one, whose disk had been swamped earlier | It takes that one along |
 
-Of 3,000 fresh nights, none without faults failed. Nine with faults did, and six of those still do, such as seeds 5000802 and 5001991. Where we traced them, a dead or slow network had made
-the disk seem far slower than it is, or had filled its places.
+Judging by the latest rate of a single stream was not enough: stopped streams spoil that too.
 
-`ExcusingAudit` is the old audit, kept so that those three nights get no worse.
+**Cost.** Eighteen scenarios end as before, to within 0.1%. The 409 hardest nights take 0.2% longer in the geometric mean. Those that used to fail pay for it: seed 5003753 takes 34% longer, 940000038909 27%,
+and four more 6 to 11%.
+
+## What is left
+
+Two of the 4,000 nights still fail. In seed 5001863 a disk hangs for 51 s, and in 5003680 a machine is paused for 57 s. Each fault began when a fetch had already waited for some seconds, and covers the end of its minute.
+
+A paused machine can release nothing. At a hung disk, the scheduler cannot know whether the hang is about to end. To be sure of the minute it would have to send every hung disk's requests on at 59 s.
+Those stop the server's threads, and with them fetches from healthy disks, so it keeps them.
+
+`RandomNightsTest.soDoNightsThatWereNeverTried` tolerates nothing, and is an expected failure for that. `noneOfThoseFailsForAnotherReason` holds the same nights to everything else.

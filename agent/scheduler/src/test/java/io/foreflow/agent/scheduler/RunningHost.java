@@ -129,8 +129,8 @@ public final class RunningHost extends CacheHost {
                 scheduler.ended(pull, true, nowNanos);
                 scheduler.advance(nowNanos);
             }
-            for (Pull pull : atServer) {
-                scheduler.heldBack(pull, roomBytes == 0, nowNanos);
+            if (!atServer.isEmpty()) {
+                scheduler.heldBack(atServer.getFirst(), roomBytes == 0, nowNanos);
             }
         }
     }

@@ -35,15 +35,9 @@ class OneHotDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {16, 20, 24, 29, 32, 40})
+    @ValueSource(ints = {5, 8, 16, 20, 24, 29, 32, 40})
     void noLaterFetchIsHeldForAMinute(int megabytes) {
         assertThat(holdsOfAMinute(megabytes)).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "later fetches wait behind that collapse", withExceptions = AssertionError.class)
-    void norIsOneWithVeryLittleMemory() {
-        assertThat(holdsOfAMinute(8)).isEmpty();
     }
 
     private static List<String> holdsOfAMinute(int megabytes) {

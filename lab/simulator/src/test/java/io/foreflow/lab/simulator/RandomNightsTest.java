@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,16 +25,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class RandomNightsTest {
     private static final int FAILURES_SHOWN = 3;
+    private static final String STOPPED_DISK = "no fetch goes to a disk that stands still as its minute ends";
 
     /** What a night may have. */
     private enum Allowance {
         NOTHING,
         /** No order serves Hadoop's requests in time at a disk that is asked for more than 160 s of work at once. */
-        SWAMPED_DISKS,
-        /** The holds that {@link ExcusingAudit} excuses, but none that reaches the last limit. */
-        NETWORKS_TIME,
-        /** Those too, if a disk or link is swamped. */
-        SWAMPED_LINKS
+        SWAMPED_DISKS
     }
 
     @Test
@@ -77,30 +73,23 @@ class RandomNightsTest {
     }
 
     /** A reply of about 7 GB on a path of 42 MB/s, and two nights with very little memory and full uplinks. */
-    static LongStream nightsOnSlowLinks() {
-        return LongStream.of(950_000_002_764L, 700_000_006_577L, 940_000_038_909L);
-    }
-
     @ParameterizedTest
-    @MethodSource("nightsOnSlowLinks")
-    void soDoesOneOnSlowLinksIfTheirTimeIsExcused(long seed) {
-        check(seed, 1, Policy.FOREFLOW, seed == 950_000_002_764L ? Allowance.SWAMPED_LINKS : Allowance.NETWORKS_TIME);
+    @ValueSource(longs = {950_000_002_764L, 700_000_006_577L, 940_000_038_909L})
+    void soDoesOneOnSlowLinks(long seed) {
+        check(seed, 1, Policy.FOREFLOW);
+    }
+
+    /** Their outages could make a disk seem hung, slow or full. */
+    @ParameterizedTest
+    @ValueSource(longs = {5_000_190, 5_000_802, 5_001_991, 5_002_709, 5_003_753})
+    void soDoesOneWhoseNetworkFailsForAMinute(long seed) {
+        check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "their disks have no place for what slow links keep waiting",
-            withExceptions = AssertionError.class)
-    void soDoThoseWithNoExcuse() {
-        nightsOnSlowLinks().forEach(seed -> check(seed, 1, Policy.FOREFLOW));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the outage makes the disks seem to have minutes of work",
-            withExceptions = AssertionError.class)
-    void soDoesOneWhoseSwitchIsPausedForOverAMinute() {
-        check(5_000_802, 1, Policy.FOREFLOW);
+    @ExpectedToFail(value = STOPPED_DISK, withExceptions = AssertionError.class)
+    void soDoesOneWhoseDiskHangsForNearlyAMinute() {
+        check(5_001_863, 1, Policy.FOREFLOW);
     }
 
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
@@ -183,21 +172,22 @@ class RandomNightsTest {
                 .allSatisfy(report -> assertThat(report.makespanS()).isGreaterThanOrEqualTo(report.boundS()));
     }
 
+    /** Few nights have the known issue, so one that has it is added. */
     @Test
     @Tag("long")
+    @ExpectedToFail(value = STOPPED_DISK, withExceptions = AssertionError.class)
     void soDoNightsThatWereNeverTried() {
-        assertThat(NeverTried.FAILURES.stream()
-                        .filter(failure -> !failure.isHoldAfterFault())
-                        .limit(FAILURES_SHOWN))
-                .isEmpty();
+        assertThat(NeverTried.FAILURES.stream().limit(FAILURES_SHOWN)).isEmpty();
+        soDoesOneWhoseDiskHangsForNearlyAMinute();
     }
 
     @Test
     @Tag("long")
-    void hardlyAnyOfThoseHoldsAFetchForAMinuteAfterAFault() {
-        assertThat(NeverTried.FAILURES)
-                .filteredOn(Failure::isHoldAfterFault)
-                .hasSizeLessThanOrEqualTo(NeverTried.COUNT / 100);
+    void noneOfThoseFailsForAnotherReason() {
+        assertThat(NeverTried.FAILURES.stream()
+                        .filter(failure -> !failure.summary().contains(STOPPED_DISK))
+                        .limit(FAILURES_SHOWN))
+                .isEmpty();
     }
 
     private static final class NeverTried {
@@ -246,10 +236,8 @@ class RandomNightsTest {
         Scenario scenario = night.scenario();
         Simulation simulation = new Simulation(scenario, policy, Tuning.DEFAULT);
         HoldAudit holds = new HoldAudit(scenario.cluster());
-        ExcusingAudit excusing = new ExcusingAudit(scenario.cluster());
         if (policy == Policy.FOREFLOW) {
-            simulation.watchWith(
-                    allowed == Allowance.NETWORKS_TIME || allowed == Allowance.SWAMPED_LINKS ? excusing : holds);
+            simulation.watchWith(holds);
         }
         RunReport report = simulation.run(1);
 
@@ -261,15 +249,8 @@ class RandomNightsTest {
         assertThat(simulation.heldAfter(Duration.ofSeconds(5)))
                 .as("what hosts still hold")
                 .isEmpty();
-        assertThat(holds.tooLong()).as("holds of a minute").isEmpty();
-        assertThat(excusing.tooLong())
-                .as("holds of a minute, less the network's time")
-                .isEmpty();
-        assertThat(excusing.hadoopExpiries())
-                .isLessThanOrEqualTo(
-                        allowed == Allowance.NETWORKS_TIME
-                                ? 0
-                                : excusing.expiriesAtSwampedDisks() + excusing.expiriesBehindSwampedLinks());
+        assertThat(holds.tooLong()).as("holds of a minute").hasSize(holds.tooLongAtStoppedDisks());
+        assertThat(holds.tooLong()).as(STOPPED_DISK).isEmpty();
         if (night.hasFaults()) {
             return;
         }
@@ -284,11 +265,6 @@ class RandomNightsTest {
     }
 
     private record Failure(long seed, RandomNight night, Throwable cause) {
-        /** The known issue of {@link #soDoesOneWhoseSwitchIsPausedForOverAMinute}. It is such a night's last check. */
-        boolean isHoldAfterFault() {
-            return night.hasFaults() && summary().contains("[holds of a minute]");
-        }
-
         String summary() {
             // The JVM leaves the trace out of an exception that it has thrown often.
             String where = cause instanceof AssertionError

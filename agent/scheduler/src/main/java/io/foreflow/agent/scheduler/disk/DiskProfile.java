@@ -20,7 +20,7 @@ public final class DiskProfile {
     private static final int ROOMY_STREAMS = 16;
 
     /** Measurements that differ by less than this part are taken to be the same. */
-    private static final double NOISE = 0.15;
+    public static final double NOISE = 0.15;
 
     private static final double SMOOTHING = 0.2;
 
@@ -149,6 +149,14 @@ public final class DiskProfile {
         double seeksBytes = seekless ? 0 : (double) seeks * seekBytes;
         double seconds = (bytes + seeksBytes) / (creditedRate > 0 ? creditedRate : usualSeekRate);
         return 1e9 * (usualRate > 0 ? Math.min(seconds, bytes / usualRate + seeksBytes / usualSeekRate) : seconds);
+    }
+
+    /**
+     * What it gives to few streams, with seeks credited, or 0 if no large read has been measured. Behind slow paths only a
+     * crowd ever fills it, so it is then taken to be a usual disk.
+     */
+    public double uncrowdedBytesPerSecond() {
+        return fullRate == 0 && usualRate > 0 ? (double) USUAL_SEEKS_PER_SECOND * seekBytes : fullRate;
     }
 
     /** Whether a disk that seeks could not have done this, though it is taken to be one. */

@@ -18,4 +18,9 @@ public abstract class DiskStream {
         this.sizeBytes = sizeBytes;
         this.large = large;
     }
+
+    /** Whether it waits for its disk, and not for its connection. Ask only while it runs. */
+    public boolean awaitsDisk() {
+        return true;
+    }
 }

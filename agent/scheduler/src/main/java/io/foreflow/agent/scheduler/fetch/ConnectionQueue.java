@@ -31,6 +31,9 @@ public final class ConnectionQueue {
     /** The fetches that have not been released, in order of arrival. */
     private final ReferenceLinkedOpenHashSet<Read> held = new ReferenceLinkedOpenHashSet<>(1);
 
+    /** The released ones, in the order in which the server sends them. */
+    private final ReferenceLinkedOpenHashSet<Read> atServer = new ReferenceLinkedOpenHashSet<>(1);
+
     private final Long2ObjectMap<Deque<Read>> heldByStream = new Long2ObjectOpenHashMap<>(1);
     private final Int2ObjectMap<Line> lines = new Int2ObjectArrayMap<>();
 
@@ -80,12 +83,25 @@ public final class ConnectionQueue {
     }
 
     void released(Read read) {
+        atServer.add(read);
         movedNanos = owedBytes == 0 ? read.releasedNanos : movedNanos;
         releasedArrivalNanos = read.arrivedNanos;
         if (read.stage == Read.Stage.RUNNING) {
             misses++;
             missDisk = read.output.disk;
         }
+    }
+
+    /** Returns the fetch that the server comes to now, if any. */
+    @Nullable
+    Read answered(Read read) {
+        atServer.remove(read);
+        return atServer.isEmpty() ? null : atServer.first();
+    }
+
+    /** Whether the server has yet to come to a released fetch. */
+    boolean isBehindAnother(Read read) {
+        return read.sentBytes == 0 && atServer.first() != read;
     }
 
     void missEnded() {
@@ -114,6 +130,11 @@ public final class ConnectionQueue {
     boolean isNextInStream(Read read) {
         Deque<Read> own = heldByStream.get(read.stream);
         return own != null && own.getFirst() == read;
+    }
+
+    /** Ask only about a held fetch. */
+    Read nextInStreamOf(Read read) {
+        return heldByStream.get(read.stream).getFirst();
     }
 
     /** Moves a fetch to a disk's line or another, unless it is there. Returns whether it is at the front. */

@@ -149,6 +149,10 @@ public final class Fetches {
         if (read.stage == Read.Stage.RUNNING) {
             leaveGate(read, complete, nowNanos);
         }
+        Read next = read.connection.answered(read);
+        if (next != null && next.stage == Read.Stage.RUNNING) {
+            gates.touch(next.output.disk);
+        }
         boolean wasHit = read.stage == Read.Stage.CACHED;
         moveTo(read, Read.Stage.ENDED);
         LocalOutput output = read.output;
@@ -200,10 +204,9 @@ public final class Fetches {
             if (read.isHeld() && hasExpired(read, nowNanos)) {
                 deadlinesExpired++;
                 release(read, nowNanos);
-            } else if (read.isHeld() && hasHadItsMinute(read, nowNanos)) {
-                read.reachedLastLimit = true;
-                release(read, nowNanos);
-            } else if (read.connection.isOvertaken(read, nowNanos)) {
+            }
+            endMinute(read, nowNanos);
+            if (read.connection.isOvertaken(read, nowNanos)) {
                 unrouted.add(read);
             }
         }
@@ -363,11 +366,17 @@ public final class Fetches {
         return cache.stateOf(read.output, read.firstPartition, read.endPartition);
     }
 
-    private boolean hasHadItsMinute(Read read, long nowNanos) {
-        return nowNanos - read.arrivedNanos >= Deadlines.LAST_TICK_NANOS
-                && read.connection.isNextInStream(read)
-                && (read.stage == Read.Stage.QUEUED
-                        || !(toldLimit || gates.of(read.output.disk).overload.keeps(read, nowNanos)));
+    /** Lets go of a fetch that has had its minute, and of those before it in its stream, as far as their disks allow. */
+    private void endMinute(Read read, long nowNanos) {
+        while (read.isHeld() && nowNanos - read.arrivedNanos >= Deadlines.LAST_TICK_NANOS) {
+            Read next = read.connection.nextInStreamOf(read);
+            if (next.stage != Read.Stage.QUEUED
+                    && (toldLimit || gates.of(next.output.disk).overload.keeps(read, nowNanos))) {
+                return;
+            }
+            next.reachedLastLimit = true;
+            release(next, nowNanos);
+        }
     }
 
     /**

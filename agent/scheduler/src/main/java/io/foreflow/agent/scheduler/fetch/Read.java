@@ -81,6 +81,11 @@ public final class Read extends DiskStream {
         this.activeNanos = nowNanos;
     }
 
+    @Override
+    public boolean awaitsDisk() {
+        return !heldBack && !connection.isBehindAnother(this);
+    }
+
     public long serial() {
         return serial;
     }

@@ -61,7 +61,7 @@ public final class DiskGate {
     public final FirstTier firstTier = new FirstTier();
     private final List<DiskStream> running = new ArrayList<>();
 
-    public final Overload overload = new Overload(this, running);
+    public final Overload overload;
     public final DiskProfile profile;
     public final KernelQueue kernel;
     public final int disk;
@@ -127,6 +127,7 @@ public final class DiskGate {
         this.valve = valve;
         this.seekBytes = settings.largeFetch().bytes();
         this.queue = new DiskQueue(profile, settings.largeFetch().bytes(), firstCome);
+        this.overload = new Overload(this, seekBytes);
         this.pacing = new Pacing(running, stalls, valve);
     }
 
@@ -214,7 +215,8 @@ public final class DiskGate {
                 .distinct()
                 .mapToLong(stream -> stream instanceof Read read && !read.heldBack ? read.remainingBytes() : 0)
                 .sum();
-        overload.look(nowNanos);
+        int openBlocks = running.size() - loads + stalls.count() + unfinishedLongReads;
+        overload.look(openBlocks > profile.limit(), any(DiskStream::awaitsDisk), nowNanos);
         loadExpired = false;
         firstTier.age();
         overdueTicks = Math.max(0, overdueTicks - 1);
@@ -368,7 +370,7 @@ public final class DiskGate {
         if (!firstCome) {
             pacing.update(next != null && room(next) <= 0 ? next : null, nowNanos);
         }
-        boolean saturated = any(stream -> !stream.heldBack);
+        boolean saturated = any(DiskStream::awaitsDisk);
         idleness.awaited(saturated, nowNanos);
         meter.enter(measuredStreams(), saturated, next != null, !queue.reads.isEmpty() && !isBusy());
         undecided = false;
@@ -505,7 +507,7 @@ public final class DiskGate {
         return running.size() - still - Math.max(0, loads - 1);
     }
 
-    boolean isBusy() {
+    private boolean isBusy() {
         return any(stream -> !stream.heldBack);
     }
 

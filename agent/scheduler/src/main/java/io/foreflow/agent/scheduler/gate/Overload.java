@@ -1,66 +1,75 @@
 package io.foreflow.agent.scheduler.gate;
 
-import io.foreflow.agent.scheduler.disk.DiskStream;
+import io.foreflow.agent.scheduler.disk.DiskProfile;
 import io.foreflow.agent.scheduler.fetch.Deadlines;
 import io.foreflow.agent.scheduler.fetch.Read;
-import java.util.List;
 
 /**
- * Tells whether a disk has a reason to keep a fetch for over a minute. A slow or stopped reader is none. But a fetch that goes
- * without a turn may collapse the disk, and so make all others wait longer. journal/holds-of-a-minute.md has the figures.
+ * Tells whether a disk has a reason to keep a fetch for over a minute: it has had over a minute's work, or it hangs. A slow
+ * or stopped reader is none. journal/holds-of-a-minute.md has the figures.
  */
 public final class Overload {
     /** Even a disk that collapses is soon through this much work. */
     private static final long LITTLE_NANOS = 5_000_000_000L;
 
+    /** Over a minute, however the measurements have erred. */
+    private static final double SWAMPED_NANOS = (1 + DiskProfile.NOISE) * Deadlines.HOLD_NANOS;
+
+    /** A disk that had nothing to do may give nothing to a new read for so many looks. */
+    private static final int WAKING_LOOKS = 2;
+
+    /** After so many, the profile has measured the disk again. */
+    private static final int CALM_LOOKS = 10;
+
     private final DiskGate gate;
-    private final List<DiskStream> running;
+    private final long seekBytes;
+    private double bestBytesPerSecond;
     private double workNanos;
-    private boolean isAnyHeldBack;
     private boolean wasSwamped;
     private long swampedNanos;
 
-    /** @param running the gate's own list */
-    Overload(DiskGate gate, List<DiskStream> running) {
+    /** How many looks in a row have found something waiting for the disk. */
+    private long awaitedLooks;
+
+    /** And how many have found it with no more streams than it can bear. */
+    private long calmLooks;
+
+    Overload(DiskGate gate, long seekBytes) {
         this.gate = gate;
-        this.running = running;
+        this.seekBytes = seekBytes;
     }
 
-    /** Call it about once a second. */
-    void look(long nowNanos) {
-        workNanos = gate.queue.misses.nanos(gate.profile::nanosFor) + gate.profile.nanosFor(gate.queue.flowingBytes, 0);
-        isAnyHeldBack = false;
-        gate.forEachReleased(read -> isAnyHeldBack |= read.heldBack);
-        if (workNanos >= Deadlines.HOLD_NANOS) {
+    /**
+     * Call it about once a second.
+     *
+     * @param isOverfull more streams are open than it can bear, so a poor rate is not the disk's own
+     */
+    void look(boolean isOverfull, boolean isAwaited, long nowNanos) {
+        calmLooks = isOverfull ? 0 : calmLooks + 1;
+        bestBytesPerSecond =
+                Math.max(calmLooks < CALM_LOOKS ? bestBytesPerSecond : 0, gate.profile.uncrowdedBytesPerSecond());
+        workNanos = gate.queue.misses.nanos(this::leastNanosFor) + leastNanosFor(gate.queue.flowingBytes, 0);
+        awaitedLooks = isAwaited ? awaitedLooks + 1 : 0;
+        if (workNanos >= SWAMPED_NANOS) {
             wasSwamped = true;
             swampedNanos = nowNanos;
         }
     }
 
     public boolean keeps(Read read, long nowNanos) {
-        if (seemsHung(nowNanos)) {
+        if (gate.hasGivenNothing(Deadlines.SILENT_NANOS, nowNanos) && awaitedLooks > WAKING_LOOKS) {
             // It would stop the server's thread, which other fetches share.
             return true;
-        } else if (read.connection.isStuck(nowNanos)) {
-            return false;
         }
-        return workNanos >= LITTLE_NANOS
-                && ((wasSwamped && swampedNanos - read.arrivedNanos >= 0)
-                        || otherReaders(read, nowNanos) >= gate.profile.limit());
+        return !read.connection.isStuck(nowNanos)
+                && workNanos >= LITTLE_NANOS
+                && wasSwamped
+                && swampedNanos - read.arrivedNanos >= 0;
     }
 
-    private boolean seemsHung(long nowNanos) {
-        return gate.hasGivenNothing(Deadlines.SILENT_NANOS, nowNanos)
-                && (gate.loadingBytes() > 0 || (gate.isBusy() && !isAnyHeldBack));
-    }
-
-    /** The server reads one block at a time for each. */
-    private long otherReaders(Read read, long nowNanos) {
-        return running.stream()
-                .filter(Read.class::isInstance)
-                .map(stream -> ((Read) stream).connection)
-                .filter(connection -> connection != read.connection && !connection.isStuck(nowNanos))
-                .distinct()
-                .count();
+    private double leastNanosFor(long bytes, long seeks) {
+        return Math.min(
+                gate.profile.nanosFor(bytes, seeks),
+                1e9 * (double) (bytes + seeks * seekBytes) / Math.max(1, bestBytesPerSecond));
     }
 }

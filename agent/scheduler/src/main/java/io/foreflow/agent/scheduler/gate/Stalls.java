@@ -149,6 +149,10 @@ final class Stalls {
         return next;
     }
 
+    int count() {
+        return stalled.size();
+    }
+
     void forEach(Consumer<Read> action) {
         stalled.forEach(action);
     }

@@ -123,6 +123,19 @@ class SwampedDiskTest {
         assertThat(pulls).allMatch(Pull::isReleased);
     }
 
+    @Test
+    void blocksBehindOneThatAReaderDoesNotTakeMakeNoDiskSeemHung() {
+        Reader stopped = host.new Reader(0);
+        stopped.ask(host.write(1, 1, 1, at -> 100_000), 0);
+        host.run(1);
+        host.memoryBytes = 0;
+        MapOutput output = host.write(0, 0, 4, at -> MB);
+        IntStream.range(0, 4).forEach(partition -> pulls.add(stopped.ask(output, partition)));
+        host.run(59.9);
+
+        assertThat(pulls).allMatch(Pull::isReleased);
+    }
+
     private void letGo(Pull pull) {
         host.release(pull);
         host.scheduler.started(pull, host.nowNanos);
