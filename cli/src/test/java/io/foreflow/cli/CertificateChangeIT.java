@@ -38,7 +38,7 @@ class CertificateChangeIT {
             String leader = cluster.awaitLeases(1);
             await().atMost(PATIENCE).untilAsserted(() -> assertThat(
                             cluster.ask(leader, "/api/overview").toString())
-                    .contains("Agents not connected: h0"));
+                    .contains("Agents not connected: rack0-host0"));
             assertThat(cluster.node(leader).readLog()).contains("CN=agent0 has been shut out");
             cluster.foreflow("certs", "--out", cluster.certificates, "--renew", "agent0");
             deliver(cluster, List.of("agent0"), true);
