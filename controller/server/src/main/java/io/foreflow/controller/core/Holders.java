@@ -74,9 +74,11 @@ final class Holders {
         return objection;
     }
 
-    /** Takes note that the holder, which has a session, is ending. Returns a join that tells later leaders so. */
+    /** Takes note that the holder, which has a session, is ending. Returns a join that tells later leaders so, and shows no old loss again. */
     Join departed(int host, boolean isRenamed) {
-        Join.Builder holder = Objects.requireNonNull(admitted.get(host)).toBuilder();
+        Join.Builder holder = Objects.requireNonNull(admitted.get(host)).toBuilder()
+                .clearCommitted()
+                .clearAcknowledgedEnd();
         if (isRenamed) {
             holder.clearMachine();
         } else {

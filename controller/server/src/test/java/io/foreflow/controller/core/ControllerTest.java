@@ -445,6 +445,24 @@ class ControllerTest {
     }
 
     @Test
+    void aFarewellRepeatsNoLoss() throws IOException {
+        byte[] old = snapshot();
+        agent.announce(0, 1);
+        rig.pass(100);
+        IntStream.range(1, 4).forEach(rig::start);
+        rig.controller.restore(new ByteArrayInputStream(old));
+        rig.controller.startLeading(2);
+        rig.pass(2000);
+        Ledger.Loss loss = ledger.loss();
+
+        agent.receiver.leave(false, rig.nowNanos);
+        rig.pass(2000);
+
+        assertThat(loss.atSeconds()).isPositive();
+        assertThat(ledger.loss()).isEqualTo(loss);
+    }
+
+    @Test
     void aLossIsReportedOnceThoughNoneOfItsTransfersIsLive() throws IOException {
         byte[] old = snapshot();
         agent.announce(0, 1);
