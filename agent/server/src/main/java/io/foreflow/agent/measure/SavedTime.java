@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SavedTime {
     private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final double SEEK_S = 1.0 / DiskProfile.USUAL_SEEKS_PER_SECOND;
+    /** No disk that seeks gives this much. */
+    private static final double FLASH_BYTES_PER_SECOND = 400e6;
 
     /** Null while nothing is being loaded, when the disks are not looked at. */
     private Devices.@Nullable Reading last;
@@ -42,13 +45,19 @@ public final class SavedTime {
     void endPeriod(Devices.Reading now, long busyNanos, long nowNanos) {
         if (last != null && periodSeeks > 0 && !now.byDevice().isEmpty()) {
             List<DeviceCounts> disks = now.since(last);
-            // Tables may lie on other disks, of whose idle time nothing is known.
-            double fromDiskShare = Math.min(
-                    1, disks.stream().mapToDouble(DeviceCounts::readBytes).sum() / (double) periodBytes);
-            double seekingS = periodSeeks * fromDiskShare / DiskProfile.USUAL_SEEKS_PER_SECOND / disks.size();
+            double workingS = disks.stream().mapToDouble(DeviceCounts::workingS).sum();
             // Linux can count a throttled disk as idle while reads wait for it.
-            double busyS = Math.max(
-                    disks.stream().mapToDouble(DeviceCounts::workingS).sum(), (busyNanos - lastBusyNanos) / 1e9);
+            double busyS = Math.max(workingS, (busyNanos - lastBusyNanos) / 1e9);
+            boolean isThrottled = busyS - workingS
+                    > SEEK_S
+                            / 2
+                            * disks.stream().mapToDouble(DeviceCounts::reads).sum();
+            // Tables may lie on other disks, of whose idle time nothing is known.
+            double soughtBytes = disks.stream()
+                    .filter(disk -> isThrottled || maySeek(disk))
+                    .mapToDouble(DeviceCounts::readBytes)
+                    .sum();
+            double seekingS = periodSeeks * Math.min(1, soughtBytes / (double) periodBytes) * SEEK_S / disks.size();
             double idleS = (nowNanos - lastNanos) / 1e9 - busyS / disks.size();
             // Seeks that fit into the disks' idle time delay little.
             seconds += seekingS * seekingS / (seekingS + Math.max(1e-3, idleS));
@@ -60,6 +69,10 @@ public final class SavedTime {
         readAheadBytes = (double) now.readAheadBytes();
         periodSeeks = 0;
         periodBytes = 0;
+    }
+
+    private static boolean maySeek(DeviceCounts disk) {
+        return (double) (disk.readBytes() + disk.writtenBytes()) < FLASH_BYTES_PER_SECOND * disk.workingS();
     }
 
     /** {@code wastedBytes} is all that has ever been read ahead and given up unused, which saved nothing after all. */

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SavedTimeTest {
     private static final long MB = 1_000_000;
@@ -54,6 +56,17 @@ class SavedTimeTest {
         passTenSeconds(151 * MB, 1, 0);
 
         assertThat(saved.seconds()).isBetween(0.99, 1.0);
+    }
+
+    /** Loads wait on both: for cores, or for a limit on operations that Linux does not count. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "10, true"})
+    void flashSavesSomethingOnlyIfEachReadWaitsLikeASeek(long waitedSeconds, boolean saves) {
+        saved.readInOneRun(1400 * MB, 25_000);
+        waitedNanos = waitedSeconds * 1_000_000_000L;
+        passTenSeconds(1400 * MB, 1, 0);
+
+        assertThat(saved.seconds() > 0).isEqualTo(saves);
     }
 
     @Test
