@@ -8,6 +8,6 @@
 
 **Fix.** Agents report the spells in which a fetch was open, and the leader joins those of all hosts. Both commands go by them, so a run is now stored with that time. If some fetches were not timed, `explain` says that the figure may be too short.
 
-**Cost.** A new field in reports and in stored runs, so 0.3.0 cannot read a later `/api/runs.txt` until its `fetching_seconds` lines are removed. Pauses under 0.25 s count as fetching, as do the shortest beyond 256 spells. What an agent reports only after a job's end has been stored is missing from `night`.
+**Cost.** A new field in reports and in stored runs, so 0.3.0 cannot read a later `/api/runs.txt` until its `fetching_seconds` lines are removed. Short pauses [still counted](short-pauses-count-as-fetching.md) at first. What an agent reports only after a job's end has been stored is missing from `night`.
 
 **Test.** `StoriesTest.timeInWhichNoHostHadAFetchOpenIsNoFetching`, `SavingsTest.aJobWasFetchingOnlyWhileAFetchWasOpen` and `FetchMeterTest.aLeaderIsToldOfEachSpellOfFetchingOnce`.

@@ -6,9 +6,6 @@ import java.util.List;
 
 /** The times during which something went on, in milliseconds. One thread at a time may use it. */
 public final class Spells {
-    /** Hosts' reports do not date a moment much more exactly. */
-    private static final long PAUSE_MIN_MILLIS = 250;
-
     private final int countMax;
 
     /** Each spell's start and end, ascending. */
@@ -34,11 +31,11 @@ public final class Spells {
     /** It is quickest in the order of time. */
     public void add(long fromMillis, long untilMillis) {
         int end = bounds.size();
-        while (end > 0 && bounds.getLong(end - 2) - untilMillis >= PAUSE_MIN_MILLIS) {
+        while (end > 0 && bounds.getLong(end - 2) > untilMillis) {
             end -= 2;
         }
         int first = end;
-        while (first > 0 && fromMillis - bounds.getLong(first - 1) < PAUSE_MIN_MILLIS) {
+        while (first > 0 && fromMillis <= bounds.getLong(first - 1)) {
             first -= 2;
         }
         if (first < end) {

@@ -8,6 +8,8 @@ import java.util.concurrent.TimeUnit;
 /** What this host has measured of one shuffle. */
 final class ShuffleAccount {
     private static final int SPELLS_MAX = 64;
+    /** The leader merges those of every host. */
+    private static final int NEW_SPELLS_MAX = 8;
 
     final String name;
     final int life;
@@ -73,7 +75,9 @@ final class ShuffleAccount {
     }
 
     ShuffleReport takeNews(long nowNanos) {
-        ShuffleReport news = report(tellsAll, nowNanos);
+        Spells few = Spells.keepingSum(NEW_SPELLS_MAX);
+        few.addAll(untold.bounds());
+        ShuffleReport news = report(tellsAll ? fetching : few, nowNanos);
         unreported = false;
         tellsAll = false;
         untold = Spells.keepingSum(SPELLS_MAX);
@@ -91,17 +95,17 @@ final class ShuffleAccount {
     }
 
     ShuffleReport report(long nowNanos) {
-        return report(true, nowNanos);
+        return report(fetching, nowNanos);
     }
 
-    private ShuffleReport report(boolean withAllSpells, long nowNanos) {
+    private ShuffleReport report(Spells spells, long nowNanos) {
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
         ShuffleReport.Builder report = ShuffleReport.newBuilder()
                 .setName(name)
                 .setLife(life)
                 .setWrittenBytes(writtenBytes)
                 .setLoadedBytes(loadedBytes)
-                .addAllFetchingAgeMillis((withAllSpells ? fetching : untold).ages(nowMillis))
+                .addAllFetchingAgeMillis(spells.ages(nowMillis))
                 .setOutputs(outputs)
                 .setReducersStarted(reducersStarted)
                 .setPassedThrough(passedThrough)

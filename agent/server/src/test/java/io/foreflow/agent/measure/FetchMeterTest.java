@@ -117,6 +117,22 @@ class FetchMeterTest {
     }
 
     @Test
+    void shortPausesBetweenManyTasksFetchesAreNoFetching() {
+        Spells leader = Spells.keepingSum(256);
+        for (long millis = 0; millis < 40_000; millis += 50) {
+            long nanos = millis * 1_000_000;
+            connection.arrived(block(0), false, nanos).ended(100, false, nanos + S / 500);
+            if (millis % 1000 == 950) {
+                ShuffleReport news = meter.takeUnreported(1, nanos + S / 100).get(0);
+                assertThat(news.getFetchingAgeMillisList()).hasSizeLessThanOrEqualTo(millis < 1000 ? 40 : 16);
+                leader.addFetches(news, millis + 10);
+            }
+        }
+
+        assertThat(leader.seconds()).isEqualTo(1.6);
+    }
+
+    @Test
     void aHoldShowsWhileItLastsAndFadesAfterwards() {
         FetchTiming held = connection.arrived(block(0), true, 0);
         assertThat(meter.sample(6 * S).getHoldLongestMillis()).isEqualTo(6000);
