@@ -8,6 +8,9 @@
 
 **Fix.** Its pauses go by the counters of the pool's devices, which Linux lists under `/sys/fs/btrfs`. The case takes 7.0 s again.
 
-**Open.** ZFS and overlays still lose that fifth. We had no ZFS to try, and starving other readers is worse.
+ZFS and overlays do not say which devices they lie on, and in a container an overlay's layers cannot be reached. So there the agent watches all of the host's devices, and ends its pause once none is being read.
+We had no ZFS to try.
 
-**Test.** `DeviceTest`. `PausesTest.suchADiskKeepsItsRateIfNobodyElseReadsIt` is an expected failure.
+**Open.** Those two still lose the fifth while another of the host's disks is being read. Starving other readers would be worse.
+
+**Test.** `DeviceTest`, `PausesTest.suchADiskKeepsItsRateIfNobodyElseReadsIt`. `soItDoesWhileAnotherDiskIsRead` is an expected failure.

@@ -13,7 +13,7 @@ public final class Pauses {
     /** What Linux tells of a device, for all programs together. */
     public interface Watch {
 
-        /** If not, as on ZFS, other readers cannot be seen. */
+        /** If not, as on ZFS, the readers that it shows may be those of other disks. */
         default boolean isCounted() {
             return true;
         }
@@ -38,7 +38,7 @@ public final class Pauses {
     /** Those that take this part of the disk's rate get as long as the agent has had. */
     private static final double GOOD_SHARE = 0.25;
 
-    /** Where readers cannot be seen, they get this long whether there are any or not. */
+    /** Readers that may be another disk's get this long. */
     private static final long BLIND_NANOS = 250_000_000;
 
     private final @Nullable Watch device;
@@ -78,7 +78,7 @@ public final class Pauses {
         if (--slices == 0 && turnNanos >= TURN_NANOS && device != null) {
             turnNanos = 0;
             isPausing = true;
-            device.after(device.isCounted() ? LOOK_NANOS : BLIND_NANOS, new Pause(device, nowNanos));
+            device.after(LOOK_NANOS, new Pause(device, nowNanos));
         }
     }
 
@@ -107,7 +107,8 @@ public final class Pauses {
             seenNanos = bytes > seenBytes || watch.isReading() ? nowNanos : seenNanos;
             seenBytes = bytes;
             long earnedNanos = SEEKING_NANOS + (long) ((double) nanosFor(bytes - begunBytes) / GOOD_SHARE);
-            if (nowNanos - seenNanos < QUIET_NANOS && nowNanos - begunNanos < Math.min(TURN_NANOS, earnedNanos)) {
+            long mostNanos = watch.isCounted() ? Math.min(TURN_NANOS, earnedNanos) : BLIND_NANOS;
+            if (nowNanos - seenNanos < QUIET_NANOS && nowNanos - begunNanos < mostNanos) {
                 watch.after(LOOK_NANOS, this);
             } else {
                 isPausing = false;

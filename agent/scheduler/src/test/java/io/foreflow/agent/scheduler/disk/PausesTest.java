@@ -25,6 +25,7 @@ class PausesTest implements Pauses.Watch {
     private long readBytes;
     private long ownBytes;
     private boolean isCounted = true;
+    private boolean isAnotherDiskRead;
 
     private final class Run extends Transfer {
         boolean isBegun;
@@ -82,10 +83,16 @@ class PausesTest implements Pauses.Watch {
     }
 
     @Test
-    @ExpectedToFail(value = "the agent cannot see that nobody else reads it", withExceptions = AssertionError.class)
     void suchADiskKeepsItsRateIfNobodyElseReadsIt() {
         isCounted = false;
         aDiskThatNobodyElseReadsKeepsItsRate();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the agent cannot tell which disk is read", withExceptions = AssertionError.class)
+    void soItDoesWhileAnotherDiskIsRead() {
+        isAnotherDiskRead = true;
+        suchADiskKeepsItsRateIfNobodyElseReadsIt();
     }
 
     @Test
@@ -150,7 +157,7 @@ class PausesTest implements Pauses.Watch {
 
     @Override
     public long readBytes() {
-        return isCounted ? readBytes : 0;
+        return readBytes;
     }
 
     @Override
@@ -160,7 +167,7 @@ class PausesTest implements Pauses.Watch {
 
     @Override
     public boolean isReading() {
-        return isCounted && freeNanos > nowNanos;
+        return isAnotherDiskRead || freeNanos > nowNanos;
     }
 
     @Override

@@ -5,10 +5,12 @@ import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.measure.DeviceCounts;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +21,26 @@ import org.jspecify.annotations.Nullable;
  *     max_sectors_kb}, and one that needs more than {@code max_segments} scattered pages costs a second request.
  * @param stat where Linux counts its traffic
  * @param watched the {@code stat} of each device that shows its readers. Those of a pool say little of the files' own bytes
+ * @param isKnown if not, it is only among those that are watched, or none is
  */
-record Device(long pieceBytes, @Nullable Path stat, List<Path> watched) {
+record Device(long pieceBytes, @Nullable Path stat, List<Path> watched, boolean isKnown) {
     /** Btrfs, tmpfs and overlays have no device of their own. {@code WILLNEED} gives Linux's default read-ahead on any. */
-    static final Device UNKNOWN = new Device(128 << 10, null, List.of());
+    static final Device UNKNOWN = new Device(128 << 10, null, List.of(), false);
+
+    /** These lie on the host's own devices, but Linux does not say on which. */
+    private static final Set<String> LAYERED_TYPES = Set.of("zfs", "overlay");
 
     /** It may wait for the file's disk. */
     static Device under(Path file) {
         try {
             Path description = new BlockDevice(file).description();
-            return Files.exists(description)
-                    ? describedAt(description)
-                    : poolOf(Path.of(Files.getFileStore(file).name()), Path.of("/sys/fs/btrfs"));
+            if (Files.exists(description)) {
+                return describedAt(description);
+            }
+            FileStore store = Files.getFileStore(file);
+            return LAYERED_TYPES.contains(store.type())
+                    ? anyOf(Path.of("/sys/block"))
+                    : poolOf(Path.of(store.name()), Path.of("/sys/fs/btrfs"));
         } catch (IOException e) {
             return UNKNOWN;
         }
@@ -42,18 +52,22 @@ record Device(long pieceBytes, @Nullable Path stat, List<Path> watched) {
         try (DirectoryStream<Path> all = Files.newDirectoryStream(pools)) {
             for (Path pool : all) {
                 if (Files.exists(pool.resolve("devices").resolve(name))) {
-                    try (Stream<Path> members = Files.list(pool.resolve("devices"))) {
-                        return new Device(
-                                UNKNOWN.pieceBytes,
-                                null,
-                                members.map(member -> member.resolve("stat"))
-                                        .sorted()
-                                        .toList());
-                    }
+                    return new Device(UNKNOWN.pieceBytes, null, statsIn(pool.resolve("devices")), true);
                 }
             }
         }
         return UNKNOWN;
+    }
+
+    /** One or more of the devices that Linux describes there. */
+    static Device anyOf(Path devices) throws IOException {
+        return new Device(UNKNOWN.pieceBytes, null, statsIn(devices), false);
+    }
+
+    private static List<Path> statsIn(Path devices) throws IOException {
+        try (Stream<Path> all = Files.list(devices)) {
+            return all.map(one -> one.resolve("stat")).sorted().toList();
+        }
     }
 
     /** Empty unless Linux says that the device with this {@code st_dev} rotates. This never waits for a disk. */
@@ -75,7 +89,7 @@ record Device(long pieceBytes, @Nullable Path stat, List<Path> watched) {
                 number(queue.resolve("max_sectors_kb")) << 10,
                 number(queue.resolve("max_segments")) * Kernel.PAGE_BYTES);
         Path stat = queue.toRealPath().resolveSibling("stat");
-        return new Device(Math.max(Kernel.PAGE_BYTES, bytes & -Kernel.PAGE_BYTES), stat, List.of(stat));
+        return new Device(Math.max(Kernel.PAGE_BYTES, bytes & -Kernel.PAGE_BYTES), stat, List.of(stat), true);
     }
 
     /** How much it has ever read and written, or 0 if that is not known. This never waits for the disk. */
@@ -93,11 +107,12 @@ record Device(long pieceBytes, @Nullable Path stat, List<Path> watched) {
                 .sum();
     }
 
-    /** Whether it has a read of any program's in flight. */
-    boolean isReading() {
-        return watched.stream()
-                .flatMap(one -> read(one.resolveSibling("inflight")).stream())
-                .anyMatch(readsAndWrites -> !readsAndWrites.strip().startsWith("0"));
+    /** Whether it may have a read of any program's in flight. */
+    boolean mayBeReading() {
+        return watched.isEmpty()
+                || watched.stream()
+                        .flatMap(one -> read(one.resolveSibling("inflight")).stream())
+                        .anyMatch(readsAndWrites -> !readsAndWrites.strip().startsWith("0"));
     }
 
     private static Optional<String> read(@Nullable Path counters) {

@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
 record DeviceWatch(Device device, Timers timers) implements Pauses.Watch {
     @Override
     public boolean isCounted() {
-        return !device.watched().isEmpty();
+        return device.isKnown();
     }
 
     @Override
@@ -18,7 +18,7 @@ record DeviceWatch(Device device, Timers timers) implements Pauses.Watch {
 
     @Override
     public boolean isReading() {
-        return device.isReading();
+        return device.mayBeReading();
     }
 
     @Override

@@ -155,7 +155,7 @@ public final class PageCache implements Cache {
 
     private Drive driveOf(DiskPages pages) {
         Device device = pages.device();
-        return driveOf(device.equals(Device.UNKNOWN) ? pages : device, device);
+        return driveOf(device.isKnown() ? device : pages, device);
     }
 
     private Drive driveOf(Object key, Device device) {

@@ -18,8 +18,25 @@ class DeviceTest {
         Device pool = Device.poolOf(Path.of("/dev/test1"), pools);
 
         assertThat(pool.readBytes()).isEqualTo(2 * 8 * 512);
-        assertThat(pool.isReading()).isTrue();
+        assertThat(pool.mayBeReading()).isTrue();
         assertThat(Device.poolOf(Path.of("tank/spark"), pools)).isEqualTo(Device.UNKNOWN);
+    }
+
+    @Test
+    void aFileSystemOnSomeOfTheHostsDevicesHasNoReaderWhileNoneOfThoseHas(@TempDir Path devices) throws IOException {
+        describe(devices.resolve("test1"), 0);
+        describe(devices.resolve("test2"), 0);
+        Device layered = Device.anyOf(devices);
+        assertThat(layered.isKnown()).isFalse();
+        assertThat(layered.mayBeReading()).isFalse();
+
+        describe(devices.resolve("test2"), 1);
+        assertThat(layered.mayBeReading()).isTrue();
+    }
+
+    @Test
+    void oneWithNoCountersMayAlwaysHaveOne() {
+        assertThat(Device.UNKNOWN.mayBeReading()).isTrue();
     }
 
     private static void describe(Path device, int readsInFlight) throws IOException {
