@@ -27,11 +27,11 @@ We first chose the last row. With it, 21 of the 4,000 nights from seed 5000000 f
 |---|---|
 | [Blocks behind another on their connection seemed to wait for the disk](bugs/queued-blocks-make-disk-seem-hung.md), which so seemed hung or very slow | They no longer count |
 | The disk could bear no further connection, which the promise does not excuse | That condition has gone |
-| A disk that had collapsed seemed to have minutes of work | Its work is judged at the best rate that it gave to few streams. A lower rate is believed after 10 s with no more streams than it bears |
+| A disk that had collapsed, or was slow for a while, seemed to have minutes of work | Its work is judged at the best rate that it gave to few streams. A lower rate is believed after 55 s with no more streams than it bears |
 | A disk with 59 s of work was measured at just over 60 | It is swamped from 69 s |
 | A fetch waited in its stream behind an older one, whose disk had been swamped earlier | It takes that one along |
 
-Judging by the latest rate of a single stream was not enough: stopped streams spoil that too.
+Judging by the latest rate of a single stream was not enough: stopped streams spoil that too. Nor was believing a lower rate after 10 s, which failed two of 8,000 fresh nights.
 
 **Cost.** Eighteen scenarios end as before, to within 0.1%. The 409 hardest nights take 0.2% longer in the geometric mean. Those that used to fail pay for it: seed 5003753 takes 34% longer, 940000038909 27%,
 and four more 6 to 11%.

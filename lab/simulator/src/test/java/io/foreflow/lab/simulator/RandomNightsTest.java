@@ -81,8 +81,14 @@ class RandomNightsTest {
 
     /** Their outages could make a disk seem hung, slow or full. */
     @ParameterizedTest
-    @ValueSource(longs = {5_000_190, 5_000_802, 5_001_991, 5_002_709, 5_003_753})
+    @ValueSource(longs = {5_000_190, 5_000_802, 5_001_991, 5_002_709, 5_003_753, 7_000_376})
     void soDoesOneWhoseNetworkFailsForAMinute(long seed) {
+        check(seed, 1, Policy.FOREFLOW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {31_000_002_852L, 31_000_007_372L})
+    void soDoesOneWhoseDiskIsSlowForPartOfAMinute(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 

@@ -151,12 +151,12 @@ public final class DiskProfile {
         return 1e9 * (usualRate > 0 ? Math.min(seconds, bytes / usualRate + seeksBytes / usualSeekRate) : seconds);
     }
 
-    /**
-     * What it gives to few streams, with seeks credited, or 0 if no large read has been measured. Behind slow paths only a
-     * crowd ever fills it, so it is then taken to be a usual disk.
-     */
+    /** What it gives to few streams, with seeks credited. Behind slow paths only a crowd fills it, which shows nothing of that. */
     public double uncrowdedBytesPerSecond() {
-        return fullRate == 0 && usualRate > 0 ? (double) USUAL_SEEKS_PER_SECOND * seekBytes : fullRate;
+        if (fullRate > 0) {
+            return fullRate;
+        }
+        return usualRate == 0 && creditedRate > 0 ? creditedRate : (double) USUAL_SEEKS_PER_SECOND * seekBytes;
     }
 
     /** Whether a disk that seeks could not have done this, though it is taken to be one. */

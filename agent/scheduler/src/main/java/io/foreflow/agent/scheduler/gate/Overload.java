@@ -18,8 +18,8 @@ public final class Overload {
     /** A disk that had nothing to do may give nothing to a new read for so many looks. */
     private static final int WAKING_LOOKS = 2;
 
-    /** After so many, the profile has measured the disk again. */
-    private static final int CALM_LOOKS = 10;
+    /** A disk that has been slow for fewer may yet have had the time for its oldest fetches. */
+    private static final int SLOW_LOOKS = 55;
 
     private final DiskGate gate;
     private final long seekBytes;
@@ -31,8 +31,8 @@ public final class Overload {
     /** How many looks in a row have found something waiting for the disk. */
     private long awaitedLooks;
 
-    /** And how many have found it with no more streams than it can bear. */
-    private long calmLooks;
+    /** How many have found it slow, though not overfull, since it last gave its best. */
+    private int slowLooks;
 
     Overload(DiskGate gate, long seekBytes) {
         this.gate = gate;
@@ -45,9 +45,13 @@ public final class Overload {
      * @param isOverfull more streams are open than it can bear, so a poor rate is not the disk's own
      */
     void look(boolean isOverfull, boolean isAwaited, long nowNanos) {
-        calmLooks = isOverfull ? 0 : calmLooks + 1;
-        bestBytesPerSecond =
-                Math.max(calmLooks < CALM_LOOKS ? bestBytesPerSecond : 0, gate.profile.uncrowdedBytesPerSecond());
+        double bytesPerSecond = gate.profile.uncrowdedBytesPerSecond();
+        if ((1 + DiskProfile.NOISE) * bytesPerSecond >= bestBytesPerSecond) {
+            bestBytesPerSecond = Math.max(bestBytesPerSecond, bytesPerSecond);
+            slowLooks = 0;
+        } else if (!isOverfull && ++slowLooks >= SLOW_LOOKS) {
+            bestBytesPerSecond = bytesPerSecond;
+        }
         workNanos = gate.queue.misses.nanos(this::leastNanosFor) + leastNanosFor(gate.queue.flowingBytes, 0);
         awaitedLooks = isAwaited ? awaitedLooks + 1 : 0;
         if (workNanos >= SWAMPED_NANOS) {
