@@ -107,6 +107,12 @@ final class HostsCommand implements Callable<Integer> {
         if (!unlisted.isEmpty()) {
             System.out.println("\nThese names are shut out too: " + String.join(", ", unlisted));
         }
+        List<String> numberless =
+                roster.numberless().map(Member::getName).distinct().toList();
+        if (!numberless.isEmpty()) {
+            System.out.println(
+                    "\nThese are retired too, and their numbers have gone to others: " + String.join(", ", numberless));
+        }
         if (order.hasShutOut() || order.hasVoidTokens()) {
             voidings.hear(roster.charter().getVoiding());
             System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");

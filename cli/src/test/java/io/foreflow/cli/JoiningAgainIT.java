@@ -14,6 +14,8 @@ import io.foreflow.common.status.StatusClient;
 import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.protocol.roster.RosterClient;
+import io.foreflow.wire.roster.Order;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -121,6 +123,19 @@ class JoiningAgainIT {
         host.agent.restart();
 
         assertThat(awaitLeases(1).path("ledger_went_back").asLong(-1)).isZero();
+    }
+
+    @Test
+    void anAgentLogsWhyTheLeaderRefusesIt() {
+        host.agent.kill();
+        RosterClient.askAsOperator(
+                listens.subList(0, 1),
+                site,
+                Order.newBuilder().setShutOut("old").build());
+
+        host.agent.restart();
+
+        patiently().until(host.agent::readPresentLog, log -> log.contains("old is shut out"));
     }
 
     private void foundAuthority() throws IOException {

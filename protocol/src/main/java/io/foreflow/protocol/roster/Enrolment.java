@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ public final class Enrolment {
     /** A machine that boots may pass through several names, and each that joined would stay in the roster. */
     private static final int RENAMED_QUESTIONS_MIN = 4;
 
+    /** What a machine is called until it gets a name, as from DHCP. */
+    private static final Set<String> NO_NAME_YET = Set.of("localhost", "localhost.localdomain");
+
     private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
 
     private final JoinSettings settings;
@@ -52,6 +56,7 @@ public final class Enrolment {
     private final Errand looking = new Errand("roster-place", "Finding this host's address and rack", this::lookAround);
     private volatile JoinedFiles files;
     private volatile Copy newest;
+    private OtherKeys otherKeys = new OtherKeys(List.of());
 
     /** What the disk is known to hold. */
     private volatile Copy saved;
@@ -66,6 +71,9 @@ public final class Enrolment {
 
     /** The newest pair in use that has the key which this process began with. */
     private volatile Optional<Certificates> joinedAs = Optional.empty();
+
+    /** Whether a leader's last word to this process on that key was to take it. A stored roster may be as stale as the key. */
+    private volatile boolean isTaken;
 
     /** The saving thread's. It outlasts a save that fails between two files. */
     private boolean owesPair;
@@ -128,6 +136,7 @@ public final class Enrolment {
             files = presentFiles.get();
         }
         keyPlace.note(files);
+        otherKeys = files.otherKeys();
         followed = saved.roster();
         told = followed.members();
         return followed.topology();
@@ -148,12 +157,15 @@ public final class Enrolment {
                 new Errand("roster-name", "Joining under this machine's new name", () -> joinAnew(restart));
         Chores.Step step = () -> {
             Certificates own = network.certificates().orElseThrow();
-            if (joinedAs.map(first -> first.key().equals(own.key())).orElse(true)) {
+            boolean hasFirstKey =
+                    joinedAs.map(first -> first.key().equals(own.key())).orElse(true);
+            if (hasFirstKey) {
                 joinedAs = Optional.of(own);
             }
             looking.send();
             try {
                 ask(own, guide.getAsInt() < 0);
+                isTaken = hasFirstKey;
                 boolean hasMoved = whereabouts
                         .last()
                         .filter(place -> !place.address().equals(addressAtStart))
@@ -161,11 +173,15 @@ public final class Enrolment {
                 renamedQuestions = isRenamed() ? renamedQuestions + 1 : 0;
                 if (rivalry.isPresent()) {
                     restartIfRenamed(restart);
-                } else if (hasMoved && renamedQuestions >= RENAMED_QUESTIONS_MIN) {
+                } else if ((hasMoved || NO_NAME_YET.contains(files.name()))
+                        && renamedQuestions >= RENAMED_QUESTIONS_MIN) {
                     joiningAnew.send();
                 }
                 keepUp(own, changed, restart);
             } catch (RosterClient.RefusedException e) {
+                if (hasFirstKey) {
+                    isTaken = false;
+                }
                 restartIfRenamed(restart);
                 listen(own);
                 throw e;
@@ -190,12 +206,14 @@ public final class Enrolment {
     }
 
     private void enrol() throws IOException {
-        Claim.Builder claim =
-                claim(whereabouts.lookAfresh(files.name(), client.roster())).setUnguided(true);
+        Claim.Builder claim = claim(whereabouts.lookAfresh(files.name(), client.roster()))
+                .setUnguided(true)
+                .addAllOtherKeys(files.otherKeys().prove(files.name(), List.of()));
         String certificate = files.findNumber().isPresent()
                 ? askAsMember(Certificates.read(files.tls()), claim)
                 : askAsNewcomer(claim, files.key(), "");
         newest = new Copy(client.roster(), client.term(), client.seal(), certificate);
+        isTaken = true;
         saveNewest();
     }
 
@@ -205,6 +223,7 @@ public final class Enrolment {
         Optional<Place> found = whereabouts.last();
         Member listed = client.roster().numberedBy(shown.own()).orElse(Member.getDefaultInstance());
         Claim.Builder claim = claim(found.orElse(new Place(listed.getAddress(), listed.getRackName())));
+        claim.addAllOtherKeys(otherKeys.prove(files.name(), listed.getOtherKeyDigestsList()));
         String given = askAsMember(shown, claim.setRemembered(found.isEmpty()).setUnguided(unguided));
         // A leader whose clock is far behind signs certificates that have expired.
         boolean takesIt = !given.isEmpty() && (isGood(renewed(own, given)) || !isGood(shown));
@@ -314,7 +333,7 @@ public final class Enrolment {
             onLeaving.run();
         }
         entered = copy.roster();
-        if (joinedAs.isPresent()) {
+        if (isTaken && joinedAs.isPresent()) {
             keepListedKey(copy, joinedAs.orElseThrow());
         }
         if (!copy.equals(saved)) {

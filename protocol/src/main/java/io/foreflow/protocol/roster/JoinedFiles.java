@@ -14,8 +14,10 @@ import io.foreflow.wire.roster.RosterAnswer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a host that has joined keeps in its directory, so that it can start again with no controller and no token. Its key is
@@ -88,6 +90,25 @@ public record JoinedFiles(Path directory, String name) {
             return NodeKey.inOrAnew(tls().key());
         } catch (IOException e) {
             throw BadInputException.ofFile("state: cannot keep this host's key", e);
+        }
+    }
+
+    /** Those that can be read, since no other lets anybody in. */
+    OtherKeys otherKeys() {
+        return new OtherKeys(Stream.ofNullable(directory.toFile().list())
+                .flatMap(Arrays::stream)
+                .filter(file -> file.matches("host-.+\\.key"))
+                .map(directory::resolve)
+                .filter(file -> !file.equals(tls().key()))
+                .flatMap(file -> findKey(file).stream())
+                .toList());
+    }
+
+    private static Optional<NodeKey> findKey(Path file) {
+        try {
+            return Optional.of(NodeKey.in(file));
+        } catch (IOException | BadInputException e) {
+            return Optional.empty();
         }
     }
 

@@ -18,6 +18,8 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -115,6 +117,15 @@ public record Roster(long version, List<Member> members, Charter charter) {
         return members.stream()
                 .filter(member -> member.getKeyDigest().equals(digest))
                 .findFirst();
+    }
+
+    /** The retired hosts whose numbers have gone to others, and whose names have not. They may return with their keys. */
+    public Stream<Member> numberless() {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        members.forEach(member -> names.add(member.getName()));
+        return members.stream()
+                .flatMap(member -> member.getPredecessorsList().stream())
+                .filter(earlier -> !names.contains(earlier.getName()) && !barsKey(earlier.getKeyDigest()));
     }
 
     /** The shut-outs whose names have not been let in since. */

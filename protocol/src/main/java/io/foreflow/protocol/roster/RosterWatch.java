@@ -163,7 +163,11 @@ public final class RosterWatch implements AutoCloseable {
             waitMillis = client.period().toMillis();
             refusal = Optional.empty();
         } catch (RosterClient.RefusedException | BadInputException e) {
-            refusal = Optional.of(String.valueOf(e.getMessage()));
+            Optional<String> cause = Optional.of(String.valueOf(e.getMessage()));
+            if (!cause.equals(refusal)) {
+                LOG.error("This node is refused: {}", e.getMessage());
+            }
+            refusal = cause;
         } catch (IOException e) {
             // The node's lease tells of that.
             LOG.debug("Cannot ask for the roster: {}", e.getMessage());

@@ -15,13 +15,24 @@ import java.util.stream.Stream;
 final class Bars {
     private Bars() {}
 
-    /** Adds a shut-out of this name and of its hosts' keys, under the charter's last voiding. */
+    /**
+     * Adds a shut-out of this name and of its hosts' keys, under the charter's last voiding. Their other keys go too, unless another
+     * machine serves with one, as an image's original does.
+     */
     static Charter add(Charter charter, String name, List<Member> members) {
         Bar.Builder bar = Bar.newBuilder().setName(name).setVoiding(charter.getVoiding());
         members.stream()
+                .flatMap(member -> Stream.concat(Stream.of(member), member.getPredecessorsList().stream()))
                 .filter(member -> member.getName().equalsIgnoreCase(name))
-                .forEach(member ->
-                        bar.addKeyDigests(member.getKeyDigest()).addSiteKeyDigests(member.getSiteKeyDigest()));
+                .forEach(lost -> {
+                    bar.addKeyDigests(lost.getKeyDigest()).addSiteKeyDigests(lost.getSiteKeyDigest());
+                    lost.getOtherKeyDigestsList().stream()
+                            .filter(key -> members.stream()
+                                    .noneMatch(other -> other.getKeyDigest().equals(key)
+                                            && other.getState() == Member.State.SERVING
+                                            && !other.getAddress().equals(lost.getAddress())))
+                            .forEach(bar::addKeyDigests);
+                });
         return merge(charter, Charter.newBuilder().addBars(bar).build());
     }
 

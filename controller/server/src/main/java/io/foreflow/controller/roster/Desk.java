@@ -228,6 +228,9 @@ final class Desk {
             require(
                     node.map(NodeId::role).equals(Optional.of(NodeId.Role.OPERATOR)),
                     "this takes an operator's certificate");
+            // A renamed machine's last name would otherwise pass for another machine in service.
+            commit(rules().retire(
+                            rules().alsoHeldBy(question.getOrder().getShutOut()).filter(other -> !isAsking(other))));
             commit(rules().obey(question.getOrder()));
         } else if (question.hasClaim()) {
             return enrol(question.getClaim(), asker, trusted);
@@ -249,10 +252,8 @@ final class Desk {
                 .or(() -> roster.holderOf(RosterRules.keyOf(claim, asker)));
         Optional<Member> contested =
                 listed.filter(own -> claim.getUnguided() && own.getState() == Member.State.SERVING);
-        long latelyNanos = nowNanos - MISSED_QUESTIONS_MIN * period().toNanos();
         boolean isRival = contested
-                .filter(own -> !own.getAddress().equals(claim.getAddress())
-                        && heardNanosByName.getOrDefault(own.getName(), listeningNanos) - latelyNanos > 0)
+                .filter(own -> !own.getAddress().equals(claim.getAddress()) && isAsking(own))
                 .isPresent();
         Claim.Builder believed = claim.toBuilder();
         contested.ifPresent(own -> believed.setRackName(own.getRackName()));
@@ -266,8 +267,17 @@ final class Desk {
         }
         return RosterAnswer.newBuilder()
                 .setCertificate(signing.orElseThrow().certify(claim, asker, rules(), trusted))
-                .setRivalry(listed.map(own -> rivals.describe(own, latelyNanos)).orElse(""))
+                .setRivalry(
+                        listed.map(own -> rivals.describe(own, latelyNanos())).orElse(""))
                 .build();
+    }
+
+    private boolean isAsking(Member host) {
+        return heardNanosByName.getOrDefault(host.getName(), listeningNanos) - latelyNanos() > 0;
+    }
+
+    private long latelyNanos() {
+        return clockNanos.getAsLong() - MISSED_QUESTIONS_MIN * period().toNanos();
     }
 
     private void updateCharter() throws IOException {

@@ -9,6 +9,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.Token;
+import io.foreflow.protocol.roster.OtherKeys;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
@@ -31,6 +32,9 @@ import java.util.stream.Stream;
 record RosterRules(Roster roster, Instant now) {
     /** Until then, a retired host's number still stands for its name in what the controllers tell of past nights. */
     static final Duration NUMBER_KEPT = Duration.ofDays(2);
+
+    /** At least 16 days' worth, where hosts are replaced all the time. */
+    private static final int PREDECESSORS_MAX = 8;
 
     private static final int HOSTS_MAX = 65535;
     private static final int RACK_NAME_MAX = 1024;
@@ -61,7 +65,10 @@ record RosterRules(Roster roster, Instant now) {
         Optional<Member> own = former.stream()
                 .filter(member -> member.getKeyDigest().equals(key))
                 .findFirst();
-        boolean isListed = own.filter(member -> member.getName().equals(claim.getName())
+        Optional<Member> known = own.or(() -> roster.numberless()
+                .filter(member -> member.getKeyDigest().equals(key))
+                .findFirst());
+        boolean isListed = known.filter(member -> member.getName().equals(claim.getName())
                         && key.equals(Roster.digestOf(credential.getPublicKey())))
                 .isPresent();
         if (!isListed) {
@@ -73,9 +80,14 @@ record RosterRules(Roster roster, Instant now) {
             entry.setSiteKeyDigest(Roster.digestOf(credential.getPublicKey())).clearVoidFrom();
         } else {
             entry.setSiteKeyDigest(own.map(Member::getSiteKeyDigest).orElse(ByteString.EMPTY))
-                    .setVoidFrom(isListed ? own.orElseThrow().getVoidFrom() : Token.voidingsOutlasted(credential) + 1);
+                    .setVoidFrom(
+                            isListed ? known.orElseThrow().getVoidFrom() : Token.voidingsOutlasted(credential) + 1);
         }
-        Member placed = entry.setKeyDigest(key).build();
+        Member placed = entry.setKeyDigest(key)
+                .clearOtherKeyDigests()
+                .addAllOtherKeyDigests(OtherKeys.digestsAfter(
+                        claim, known.map(Member::getOtherKeyDigestsList).orElse(List.of())))
+                .build();
         Stream<Member> left = former.stream()
                 .filter(member -> member.getNumber() != placed.getNumber())
                 .map(Bars::released);
@@ -299,12 +311,26 @@ record RosterRules(Roster roster, Instant now) {
                 .or(() -> Stream.concat(lastNumber.filter(neighbours::contains).stream(), neighbours.stream())
                         .filter(member ->
                                 member.getState() == Member.State.RETIRED && member.getSinceSeconds() < keptFromSeconds)
-                        .findFirst())
+                        .findFirst()
+                        .map(RosterRules::vacated))
                 .map(Member::toBuilder)
                 .orElseGet(() -> newPlace(roster.members(), claim.getRackName()))
                 .setName(claim.getName())
                 .setAddress(claim.getAddress())
                 .setState(Member.State.SERVING);
+    }
+
+    /** A voiding must not end the last host's right to return. One with the site's certificate can return by that. */
+    private static Member vacated(Member entry) {
+        if (entry.getKeyDigest().isEmpty() || !entry.getSiteKeyDigest().isEmpty()) {
+            return entry;
+        }
+        Member last = entry.toBuilder().clearPredecessors().build();
+        return last.toBuilder()
+                .addAllPredecessors(Stream.concat(Stream.of(last), entry.getPredecessorsList().stream())
+                        .limit(PREDECESSORS_MAX)
+                        .toList())
+                .build();
     }
 
     static Member.Builder newPlace(List<Member> members, String rackName) {
@@ -319,6 +345,12 @@ record RosterRules(Roster roster, Instant now) {
                 .setNumber(members.size())
                 .setRackName(rackName)
                 .setRack(rack);
+    }
+
+    /** The entries whose keys that host holds too. */
+    Stream<Member> alsoHeldBy(String name) {
+        return listedAs(name).stream().flatMap(holder -> roster.members().stream()
+                .filter(other -> holder.getOtherKeyDigestsList().contains(other.getKeyDigest())));
     }
 
     private List<Member> listedAs(String name) {
@@ -339,6 +371,7 @@ record RosterRules(Roster roster, Instant now) {
 
     private static boolean isAsClaimed(Member member, Claim claim) {
         return member.getState() == Member.State.SERVING
+                && claim.getOtherKeysCount() == 0
                 && member.getName().equals(claim.getName())
                 && member.getAddress().equals(claim.getAddress())
                 && member.getRackName().equals(claim.getRackName());

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -63,6 +64,44 @@ class RosterRulesTest {
 
         assertThat(roster.members()).map(Member::getName).containsExactly("d", "b", "c");
         assertThat(roster.members()).map(Member::getRack).containsExactly(0, 0, 1);
+    }
+
+    @Test
+    void aHostWhoseNumberHasGoneToOthersReturnsAfterAVoiding() throws IOException {
+        X509Certificate own = giveNumberAway();
+        obey(Order.newBuilder().setVoidTokens(true));
+        token = own;
+
+        join("a", "r0", "192.0.2.1");
+
+        assertThat(roster.holderOf(own.getPublicKey())).map(Member::getState).contains(Member.State.SERVING);
+    }
+
+    @Test
+    void suchAHostsKeyStaysOutOnceItHasBeenShutOut() throws IOException {
+        giveNumberAway();
+        obey(Order.newBuilder().setShutOut("a"));
+        obey(Order.newBuilder().setLetIn("a"));
+        makeToken(now);
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"192.0.2.1, true", "192.0.2.2, false"})
+    void aShutOutHostsOtherKeyEndsUnlessAnotherMachineServesWithIt(String address, boolean ends) throws IOException {
+        join("a", "r0", "192.0.2.1");
+        ByteString key = roster.members().get(0).getKeyDigest();
+        Member holder = RosterRules.newPlace(roster.members(), "r0")
+                .setName("b")
+                .setAddress(address)
+                .addOtherKeyDigests(key)
+                .build();
+        roster = roster.with(rules().change(List.of(holder), roster.charter()));
+
+        obey(Order.newBuilder().setShutOut("b"));
+
+        assertThat(roster.barsKey(key)).isEqualTo(ends);
     }
 
     @Test
@@ -214,7 +253,17 @@ class RosterRulesTest {
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("void");
     }
 
-    private X509Certificate shutOutAndLetInAsTheLastRelease() throws IOException {
+    private X509Certificate giveNumberAway() throws IOException {
+        List<String> names = List.of("a", "b", "c");
+        for (String name : names) {
+            join(name, "r0", "192.0.2." + (1 + names.indexOf(name)));
+            obey(Order.newBuilder().setRetire(name));
+            now = now.plus(RosterRules.NUMBER_KEPT).plusSeconds(1);
+        }
+        return certifyFirstHost();
+    }
+
+    private X509Certificate certifyFirstHost() throws IOException {
         String certificate = Authority.in(directory)
                 .signer()
                 .sign(
@@ -222,11 +271,15 @@ class RosterRulesTest {
                         NodeKey.in(directory.resolve("192.0.2.1")).publicKey(),
                         List.of("a"),
                         Duration.ofDays(90));
+        return Certificates.parse(certificate).get(0);
+    }
+
+    private X509Certificate shutOutAndLetInAsTheLastRelease() throws IOException {
         obey(Order.newBuilder().setVoidTokens(true));
         changeAsTheLastRelease(
                 Member.newBuilder().setName("a").setAddress("192.0.2.1").setState(Member.State.RETIRED));
         makeToken(now);
-        return Certificates.parse(certificate).get(0);
+        return certifyFirstHost();
     }
 
     private void changeAsTheLastRelease(Member.Builder entry) {

@@ -1,0 +1,76 @@
+package io.foreflow.controller.node;
+
+import static io.foreflow.controller.node.JoinedCluster.patiently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.controller.node.JoinedCluster.Host;
+import io.foreflow.wire.roster.Order;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A machine has had another name or key than the one that it should serve with. */
+class EarlierKeysTest {
+    @AutoClose
+    private final JoinedCluster cluster = new JoinedCluster(1).start("");
+
+    EarlierKeysTest() throws Exception {}
+
+    @Test
+    void aShutOutEndsTheKeyOfTheMachinesEarlierName() throws Exception {
+        Host earlier = cluster.join("a");
+        earlier.vanish();
+        cluster.join("a", "token: token.pem, name: a.example").vanish();
+        cluster.order(Order.newBuilder().setRetire("a"));
+
+        cluster.order(Order.newBuilder().setShutOut("a.example"));
+
+        assertThat(cluster.refusalOf(earlier.certificates(), cluster.claim("a", "a")))
+                .contains("key was shut out");
+    }
+
+    @Test
+    void aRefusedKeyBeneathALateMountDoesNotReplaceTheListedOne() throws Exception {
+        cluster.join("bare", "token: token.pem, name: a").vanish();
+        cluster.order(Order.newBuilder().setShutOut("a"));
+        cluster.order(Order.newBuilder().setLetIn("a"));
+        cluster.newToken("token.pem", Duration.ZERO);
+        Host listed = cluster.join("disk", "token: token.pem, name: a");
+        listed.vanish();
+        Certificates good = listed.certificates();
+        Path state = Files.createSymbolicLink(cluster.root.resolve("state"), cluster.root.resolve("bare"));
+        Host host = cluster.join("state", "token: token.pem, name: a");
+        patiently().until(() -> host.watch.refusal().isPresent());
+
+        Files.move(
+                Files.createSymbolicLink(cluster.root.resolve("mount"), listed.files.directory()),
+                state,
+                StandardCopyOption.ATOMIC_MOVE);
+
+        patiently()
+                .until(() -> !listed.certificates().key().equals(good.key())
+                        || (host.isLeased() && host.watch.refusal().isEmpty()));
+        cluster.join("later");
+        patiently()
+                .failFast(() -> !listed.certificates().key().equals(good.key()))
+                .until(() -> host.files.topology().hosts().size() == 2);
+        assertThat(listed.certificates().key()).isEqualTo(good.key());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"localhost", "localhost.localdomain"})
+    void aMachineThatHadNoNameYetJoinsUnderItsOwnOnceItHasOne(String placeholder) throws Exception {
+        Host host = cluster.join(placeholder);
+
+        host.machineName = "worker";
+
+        patiently().until(() -> host.restarts.get() > 0);
+        assertThat(cluster.servingNames()).contains("worker");
+    }
+}

@@ -1,0 +1,14 @@
+# A shut-out machine returned under its earlier name
+
+**Found by** a model that tested the core.
+
+**How it showed.** A machine joined by token, was renamed and was shut out. Under its first name it got a lease again, with no good token.
+
+**Cause.** A rename leaves the old key in `state`, and its entry in the roster. Only a site's certificate tied two entries together.
+
+**Fix.** An agent proves to the leader which other keys it holds, and a shut-out bars those too. A key stays only if a machine at another address is asking with it, as an image's original does.
+Going by the address alone would miss a machine that had moved. Deleting the old key would lock out a machine that had once booted under a wrong name.
+
+**Cost.** An image's original that is off when a copy of it is shut out needs a new key and a token. Its key was on the lost machine.
+
+**Test.** `EarlierKeysTest.aShutOutEndsTheKeyOfTheMachinesEarlierName` and `RosterRulesTest.aShutOutHostsOtherKeyEndsUnlessAnotherMachineServesWithIt`.
