@@ -55,5 +55,4 @@ An old agent heeded a new shut-out, and no loss was reported.
 - **A ledger's count that differs from the files near 125,000 blocks** repeats, and is no loss. With 124,000 live, a second job wrote 10,000, of which 1,000 were announced. The count stayed at 1,000 once the first job was deleted, and
   only 125,000 had ever been acknowledged. Four reducers then added their 36 missing blocks, as [the protocol says](../docs/internals/protocol.md). Nine rounds without such an overlap, three with a leader killed or paused, matched the files exactly.
 - **A paused agent that accepted a frame 2 s after an election** had decided before its pause, and written its history after it. Since 480a0197 the history has the time of the decision, which `ReceiverTest` checks. The run was not repeated.
-- **[A pod that claims another application's id first](bugs/pod-claims-anothers-id.md)** stays open among Spark's own namespaces. On a node, the only thing that a pod cannot choose is its namespace, and nothing there ties an id to one.
-  Naming every application `ID@NAMESPACE` would end it, but job lists, rules and trials would then all have to use that name.
+- **[A pod that claims another application's id first](bugs/pod-claims-anothers-id.md)** was real. Agents now name every application `ID@NAMESPACE`.

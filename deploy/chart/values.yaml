@@ -2,7 +2,6 @@
 image: ""
 
 # Where Spark's pods run. In each, the chart makes a Service that lists the executors' addresses.
-# An application in any other is then known as ID@NAMESPACE.
 sparkNamespaces: []
 
 apiServer: https://kubernetes.default.svc

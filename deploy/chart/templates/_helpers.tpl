@@ -35,7 +35,6 @@ framework:
     pods: {{ .Values.agent.pods | quote }}
     {{- if .Values.sparkNamespaces }}
     api: {url: {{ .Values.apiServer | quote }}}
-    namespaces: {{ toJson .Values.sparkNamespaces }}
     {{- end }}
 {{- end }}
 

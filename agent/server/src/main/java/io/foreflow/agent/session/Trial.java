@@ -2,6 +2,7 @@ package io.foreflow.agent.session;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Names;
+import io.foreflow.common.model.PodApplication;
 import io.foreflow.common.model.Shuffle;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +44,9 @@ public record Trial(List<String> applications) {
             return true;
         }
         String id = Shuffle.applicationOf(name);
-        return applications.contains(id) || applications.contains(Shuffle.listedId(id));
+        return applications.contains(id)
+                || applications.contains(Shuffle.listedId(id))
+                || applications.contains(PodApplication.idIn(id));
     }
 
     /** As {@link #parse} reads it. */

@@ -3,6 +3,7 @@ package io.foreflow.controller.jobs;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
+import io.foreflow.common.model.PodApplication;
 import io.foreflow.wire.JobRun;
 import java.io.IOException;
 import java.time.Instant;
@@ -82,10 +83,11 @@ final class DriverPods {
                 .filter(time -> !time.asText().equals("null"))
                 .mapToLong(DriverPods::millisOf)
                 .reduce(startMillis, Math::max);
+        String namespace = JobSource.printable(pod.at("/metadata/namespace").asText());
         return JobRun.newBuilder()
-                .setId(labels.getOrDefault("spark-app-selector", name))
+                .setId(new PodApplication(labels.getOrDefault("spark-app-selector", name), namespace).name())
                 .setName(JobTags.nameOf(labels.getOrDefault("spark-app-name", name), labels, tagKeys))
-                .setUser(JobSource.printable(pod.at("/metadata/namespace").asText()))
+                .setUser(namespace)
                 .setStartMillis(startMillis)
                 .setEndMillis(Set.of("Succeeded", "Failed").contains(phase) ? endMillis : 0)
                 .setFailed(phase.equals("Failed"))

@@ -2,6 +2,7 @@ package io.foreflow.controller.watch;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.foreflow.common.model.PodApplication;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.status.Spells;
@@ -367,7 +368,7 @@ final class Stories {
         return (names.apply(application) + "\n" + planOf(name).tenant)
                         .toLowerCase(Locale.ROOT)
                         .contains(wanted)
-                || Stream.of(application, Shuffle.listedId(application))
+                || Stream.of(application, Shuffle.listedId(application), PodApplication.idIn(application))
                         .map(id -> id.toLowerCase(Locale.ROOT))
                         .anyMatch(id -> (id + number).contains(wanted)
                                 && (!id.contains(wanted)

@@ -65,9 +65,9 @@ class JobSourceTest {
                 .allMatch(run -> run.getUser().equals("jobs") && run.getStartMillis() == 10_000)
                 .extracting(JobRun::getId, JobRun::getName, JobRun::getEndMillis, JobRun::getFailed)
                 .containsExactly(
-                        tuple("spark-done", "etl [done]", 60_000L, false),
-                        tuple("spark-sidecar-ended", "etl [sidecar-ended]", 0L, false),
-                        tuple("spark-evicted", "etl [evicted]", 10_000L, true));
+                        tuple("spark-done@jobs", "etl [done]", 60_000L, false),
+                        tuple("spark-sidecar-ended@jobs", "etl [sidecar-ended]", 0L, false),
+                        tuple("spark-evicted@jobs", "etl [evicted]", 10_000L, true));
     }
 
     @Test

@@ -395,11 +395,14 @@ class StoriesTest {
     @CsvSource({
         "application_1799_1000, job_1799_1000/0",
         "JOB_1799_1000, job_1799_1000/0",
+        "spark-7/0, spark-7@jobs/0",
+        "spark-7@jobs, spark-7@jobs/0",
         "_1000, job_1799_1000/0",
         "application_1799_10000/0, job_1799_10000/0",
         "_1799, job_1799_1000/0 job_1799_10000/0"
     })
     void aJobIsFoundByEitherIdAndNotByAShorterOne(String text, String found) {
+        report(0, 1, written().setName("spark-7@jobs/0"));
         report(0, 1, written().setName("job_1799_1000/0"));
         report(0, 1, written().setName("job_1799_10000/0"));
 

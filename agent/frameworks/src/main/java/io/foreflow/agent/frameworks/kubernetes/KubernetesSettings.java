@@ -15,15 +15,9 @@ public record KubernetesSettings(
         Path pods,
 
         @Setting("The API server, which says on which node each executor's address is.")
-        Optional<ApiServer> api,
-
-        @Setting(
-                value =
-                        "If any are listed, an application in another namespace is known as ID@NAMESPACE, so it cannot take an id of theirs.",
-                byDefault = "[]")
-        List<String> namespaces) {
+        Optional<ApiServer> api) {
 
     public Pods layout() {
-        return new Pods(pods.toAbsolutePath(), List.of(), namespaces);
+        return new Pods(pods.toAbsolutePath(), List.of());
     }
 }

@@ -1,18 +1,14 @@
 package io.foreflow.agent.frameworks.kubernetes;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
 import io.foreflow.agent.frameworks.files.Directories;
 import io.foreflow.agent.frameworks.spark.Layout;
 import io.foreflow.common.model.Names;
+import io.foreflow.common.model.PodApplication;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * This node's pods, as its kubelet lays them out. The API server is not asked, since a pod's description there holds Spark's
@@ -20,17 +16,13 @@ import java.util.stream.Stream;
  *
  * @param root holds a directory for each pod, under its UID
  * @param logs each holds a directory for each pod, which is named {@code NAMESPACE_NAME_UID}
- * @param namespaces those that may have an id to themselves, or none for all
  */
-public record Pods(Path root, List<Path> logs, List<String> namespaces) implements Layout {
+public record Pods(Path root, List<Path> logs) implements Layout {
     private static final String EMPTY_DIRS = "volumes/kubernetes.io~empty-dir";
     private static final String HOOK_DIRECTORY = EMPTY_DIRS + "/foreflow";
 
-    /** What a pod's hook has said, and when by the kernel's word. */
-    private record Claim(Path pod, String id, FileTime made) {}
-
     public Pods loggingTo(List<Path> directories) {
-        return new Pods(root, directories, namespaces);
+        return new Pods(root, directories);
     }
 
     /** Where each pod's hook would be. It reads a disk. */
@@ -92,58 +84,34 @@ public record Pods(Path root, List<Path> logs, List<String> namespaces) implemen
     }
 
     private boolean runs(Path pod, String application) {
-        return claimOf(pod)
-                .filter(claim -> application.startsWith(claim.id))
-                .filter(claim -> application.equals(nameOf(claim)) || application.equals(qualified(claim)))
-                .isPresent();
+        return claimOf(pod).filter(application::startsWith).isPresent()
+                && applicationIn(pod).equals(Optional.of(application));
     }
 
+    /** With no logs, the namespace is unknown, and an id that seems to have one must not pass for that. */
     private Optional<String> applicationIn(Path pod) {
-        return claimOf(pod).map(this::nameOf);
+        return claimOf(pod).map(id -> {
+            String namespace = namespaceOf(pod).orElse("");
+            return namespace.isEmpty() && PodApplication.parse(id).isEmpty()
+                    ? id
+                    : new PodApplication(id, namespace).name();
+        });
     }
 
-    /**
-     * A pod can claim any id, but cannot choose its namespace. An id belongs to the first of {@link #namespaces} to claim it, and a
-     * pod of any other is kept apart under a name of its own.
-     */
-    private String nameOf(Claim claim) {
-        if (isOutsider(claim)) {
-            return qualified(claim);
-        }
-        Claim first = Directories.in(root).stream()
-                .flatMap(pod -> claimOf(pod).stream())
-                .filter(other -> other.id.equals(claim.id) && !isOutsider(other))
-                .min(Comparator.comparing(Claim::made))
-                .orElse(claim);
-        long claimants = Stream.of(claim, first)
-                .flatMap(each -> namespaceOf(each).stream())
-                .distinct()
-                .count();
-        return claimants > 1 || claim.id.contains("@") ? qualified(claim) : claim.id;
-    }
-
-    private boolean isOutsider(Claim claim) {
-        return !namespaces.isEmpty()
-                && namespaceOf(claim).filter(its -> !namespaces.contains(its)).isPresent();
-    }
-
-    private String qualified(Claim claim) {
-        return Names.printable(claim.id + "@" + namespaceOf(claim).orElse(""));
-    }
-
-    private Optional<String> namespaceOf(Claim claim) {
+    private Optional<String> namespaceOf(Path pod) {
         return logs.stream()
                 .flatMap(directory -> Directories.in(directory).stream())
-                .filter(entry -> podOf(entry).equals(claim.pod))
+                .filter(entry -> podOf(entry).equals(pod))
                 .map(entry -> String.valueOf(entry.getFileName()).split("_", 2)[0])
                 .findAny();
     }
 
-    private static Optional<Claim> claimOf(Path pod) {
+    /** The id that its hook has given. */
+    private static Optional<String> claimOf(Path pod) {
         try {
-            Path link = pod.resolve(HOOK_DIRECTORY).resolve("application");
-            String id = Names.printable(Files.readSymbolicLink(link).toString());
-            return Optional.of(new Claim(pod, id, (FileTime) Files.getAttribute(link, "unix:ctime", NOFOLLOW_LINKS)));
+            return Optional.of(Names.printable(
+                    Files.readSymbolicLink(pod.resolve(HOOK_DIRECTORY).resolve("application"))
+                            .toString()));
         } catch (IOException noHookYet) {
             return Optional.empty();
         }

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spark's adapter, on files that are laid out as a kubelet does. */
 @Timeout(60)
@@ -72,8 +71,7 @@ class ExecutorsInPodsTest implements Observer {
                         Framework.SPARK,
                         List.of(node.resolve("pods"), node.resolve("disk")),
                         List.of(Files.createDirectory(node.resolve("logs"))),
-                        Optional.of(new KubernetesSettings(
-                                node.resolve("pods"), Optional.empty(), List.of("jobs", "others")))),
+                        Optional.of(new KubernetesSettings(node.resolve("pods"), Optional.empty()))),
                 loop,
                 this);
     }
@@ -93,9 +91,9 @@ class ExecutorsInPodsTest implements Observer {
         logStart("a");
 
         await().until(() -> outputs.size() == 1);
-        assertThat(outputs.get(0).shuffle()).isEqualTo(Shuffle.of("spark-1", 0));
+        assertThat(outputs.get(0).shuffle()).isEqualTo(Shuffle.of("spark-1@jobs", 0));
         assertThat(outputs.get(0).disk()).isEqualTo(disk);
-        assertThat(fetch("spark-1")).containsExactly(data);
+        assertThat(fetch("spark-1@jobs")).containsExactly(data);
 
         OddFiles.deleteTree(node.resolve(volume));
         await().until(outputs::isEmpty);
@@ -110,28 +108,19 @@ class ExecutorsInPodsTest implements Observer {
         assertThat(fetchThroughHookOf("b")).containsExactly(theirs);
         assertThat(outputs)
                 .extracting(output -> output.shuffle().name())
-                .containsExactly("spark-1/0", "spark-1@others/0");
+                .containsExactly("spark-1@jobs/0", "spark-1@others/0");
     }
 
     @Test
-    void aPodOutsideSparksNamespacesCannotHaveAnIdThoughItComesFirst() throws Exception {
-        Path theirs = executorIn("unlisted", "b");
+    void anApplicationKeepsItsIdFromAPodThatCameToTheNodeFirst() throws Exception {
+        Path theirs = executorIn("others", "b");
         assertThat(fetchThroughHookOf("b")).containsExactly(theirs);
         Path own = executorIn("jobs", "a");
 
-        assertThat(fetch("spark-1")).containsExactly(own);
+        assertThat(fetch("spark-1@jobs")).containsExactly(own);
         assertThat(outputs)
                 .extracting(output -> output.shuffle().name())
-                .containsExactly("spark-1@unlisted/0", "spark-1/0");
-    }
-
-    @Test
-    @ExpectedToFail(value = "nothing on a node says which namespace an id is of", withExceptions = AssertionError.class)
-    void anApplicationKeepsItsIdFromAPodThatCameToTheNodeFirst() throws Exception {
-        executorIn("others", "b");
-        Path own = executorIn("jobs", "a");
-
-        assertThat(fetch("spark-1")).containsExactly(own);
+                .containsExactly("spark-1@others/0", "spark-1@jobs/0");
     }
 
     @Test
@@ -140,7 +129,7 @@ class ExecutorsInPodsTest implements Observer {
         hook("b", "spark-2");
         log(logOf("jobs", "b"), "Created local directory at " + others, "Starting executor ID 1 on host 192.0.2.8");
 
-        assertThat(fetch("spark-2")).isEmpty();
+        assertThat(fetch("spark-2@jobs")).isEmpty();
     }
 
     @Test
@@ -152,8 +141,8 @@ class ExecutorsInPodsTest implements Observer {
         Path first = write("disk/blockmgr-a");
         Path second = write("disk/blockmgr-b");
 
-        assertThat(fetch("spark-b")).containsExactly(second);
-        assertThat(fetch("spark-a")).containsExactly(first);
+        assertThat(fetch("spark-b@jobs")).containsExactly(second);
+        assertThat(fetch("spark-a@jobs")).containsExactly(first);
     }
 
     @Test
@@ -189,6 +178,7 @@ class ExecutorsInPodsTest implements Observer {
     void tasksThatFetchFromAnotherPodOfTheirNodeGoOnBeingPredicted() throws Exception {
         hook("a", "spark-1");
         hook("b", "spark-1");
+        logOf("jobs", "b");
         write("disk/blockmgr-a");
         write("pods/b" + EMPTY_DIR + "spark-local-dir-1/blockmgr-b");
         Path log = logStart("a");
@@ -197,8 +187,8 @@ class ExecutorsInPodsTest implements Observer {
         log(log, task(0), "Don't have map outputs for shuffle 0, fetching them", task(1));
         await().until(() -> reducers.size() == 2);
 
-        assertThat(fetch(new ExecutorId("spark-1", "2"), 0)).hasSize(1);
-        assertThat(fetch(new ExecutorId("spark-1", "1"), 1)).hasSize(1);
+        assertThat(fetch(new ExecutorId("spark-1@jobs", "2"), 0)).hasSize(1);
+        assertThat(fetch(new ExecutorId("spark-1@jobs", "1"), 1)).hasSize(1);
         log(log, task(0).replace("Running", "Finished"), task(2));
 
         await().until(() -> reducers.contains(2));

@@ -39,7 +39,7 @@ final class FetchTimes {
         for (ShuffleReport shuffle : Stream.concat(
                         report.getInheritedList().stream(), report.getShufflesList().stream())
                 .toList()) {
-            String job = Shuffle.listedId(Shuffle.applicationOf(shuffle.getName()));
+            String job = log.idOf(Shuffle.applicationOf(shuffle.getName()));
             Spells spells = Objects.requireNonNullElseGet(byJob.get(job), () -> Spells.keepingSum(SPELLS_MAX));
             // A service's log tells only when fetches have ended.
             if (shuffle.getWaits().getUntimedBytes() == 0) {

@@ -1,6 +1,6 @@
 package io.foreflow.controller.planner.jobs;
 
-import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.PodApplication;
 import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.wire.AgentReport;
@@ -83,10 +83,21 @@ public final class Foresight {
      * with no runs, so that jobs are missed while no source answers.
      */
     public Optional<RunLogChange> newsIn(List<JobRun> listed) {
-        return listings.newsIn(listed, wallMillis.getAsLong());
+        return listings.newsIn(listed.stream().map(this::underKeptId).toList(), wallMillis.getAsLong());
     }
 
-    /** The same for a log that was saved at some time. */
+    private JobRun underKeptId(JobRun run) {
+        return PodApplication.parse(run.getId())
+                .filter(pod -> pod.namespace().equals(run.getUser()))
+                .map(pod -> run.toBuilder().setId(log.idOf(run.getId())).build())
+                .orElse(run);
+    }
+
+    private ShuffleProgress underKeptId(ShuffleProgress shuffle) {
+        return shuffle.ofJob(log.idOf(shuffle.jobId()));
+    }
+
+    /** As {@link #newsIn}, for a log that was saved at some time. */
     public Optional<RunLogChange> newsInSaved(RunLogChange saved) {
         return listings.newsInSaved(saved, wallMillis.getAsLong());
     }
@@ -124,7 +135,7 @@ public final class Foresight {
     /** For the planner, once a round. */
     public synchronized Outlook outlook(List<ShuffleProgress> active) {
         long nowMillis = wallMillis.getAsLong();
-        times.noteRound(active, nowMillis);
+        times.noteRound(active.stream().map(this::underKeptId).toList(), nowMillis);
         if (learning == Learning.AT_ONCE) {
             survey();
         }
@@ -132,7 +143,7 @@ public final class Foresight {
         matched.follow(rules.get(), active.size());
         return new Outlook(
                 active.stream()
-                        .map(shuffle -> prospectOf(shuffle, tonight, nowMillis))
+                        .map(shuffle -> prospectOf(underKeptId(shuffle), runOf(shuffle.jobId()), tonight, nowMillis))
                         .toList(),
                 tonight.resemblesRoutine,
                 tonight.chainSeconds,
@@ -223,12 +234,12 @@ public final class Foresight {
 
     /** The name that its user gave a job, or an empty one if it is not known. */
     public String nameOf(String jobId) {
-        return runOf(Shuffle.listedId(jobId)).getName();
+        return runOf(jobId).getName();
     }
 
     /** What was seen under a job's id before this time was an earlier run's. */
     public long reusedMillis(String jobId) {
-        return log.reusedMillis(Shuffle.listedId(jobId));
+        return log.reusedMillis(log.idOf(jobId));
     }
 
     public RunLogChange runs() {
@@ -258,8 +269,7 @@ public final class Foresight {
         return survey.renew(times, wallMillis).tonight().routine;
     }
 
-    private Prospect prospectOf(ShuffleProgress shuffle, Tonight tonight, long nowMillis) {
-        JobRun run = runOf(shuffle.jobId());
+    private Prospect prospectOf(ShuffleProgress shuffle, JobRun run, Tonight tonight, long nowMillis) {
         JobRule rule = matched.of(run);
         double ageSeconds = (nowMillis - tonight.nowMillis) / 1e3;
         return tonight.partOf(shuffle.jobId())
@@ -272,9 +282,13 @@ public final class Foresight {
                         rule, 0, tonight.deadlineSecondsOfStranger(run, matched.deadlineOf(run)) - ageSeconds));
     }
 
-    private JobRun runOf(String jobId) {
-        return log.find(jobId)
-                .or(() -> listings.seenRunning(jobId))
-                .orElseGet(() -> JobRun.newBuilder().setId(jobId).build());
+    private JobRun runOf(String application) {
+        String jobId = log.idOf(application);
+        return log.find(jobId).or(() -> listings.seenRunning(jobId)).orElseGet(() -> JobRun.newBuilder()
+                .setId(jobId)
+                .setUser(PodApplication.parse(application)
+                        .map(PodApplication::namespace)
+                        .orElse(""))
+                .build());
     }
 }

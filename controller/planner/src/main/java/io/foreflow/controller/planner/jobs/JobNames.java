@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner.jobs;
 
+import io.foreflow.common.model.PodApplication;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
@@ -93,6 +94,7 @@ final class JobNames {
         int tags = name.endsWith("]") ? name.lastIndexOf(" [") : -1;
         return matchesName(pattern, name, anyMasked)
                 || matchesId(pattern, run.getId())
+                || matchesPod(pattern, run)
                 || (tags >= 0
                         && (matchesName(pattern, name.substring(0, tags), anyMasked)
                                 || matchesName(pattern, name.substring(tags + 2, name.length() - 1), anyMasked)));
@@ -102,6 +104,13 @@ final class JobNames {
         return pattern.endsWith("*")
                 ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
                 : pattern.equals(name) || matchesMasked(pattern, name, anyMasked);
+    }
+
+    private static boolean matchesPod(String pattern, JobRun run) {
+        return PodApplication.parse(pattern)
+                .filter(pod -> pod.id().equals(run.getId())
+                        && (run.getUser().isEmpty() || run.getUser().equals(pod.namespace())))
+                .isPresent();
     }
 
     private static boolean matchesId(String pattern, String id) {

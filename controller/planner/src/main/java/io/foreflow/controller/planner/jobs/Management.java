@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner.jobs;
 
+import io.foreflow.common.model.PodApplication;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
@@ -43,7 +44,7 @@ final class Management {
     }
 
     boolean hasManaged(JobRun run) {
-        return Stream.of(EVERY_JOB, run.getId())
+        return Stream.of(EVERY_JOB, run.getId(), new PodApplication(run.getId(), run.getUser()).name())
                 .anyMatch(job -> untilMillis.getOrDefault(job, Long.MIN_VALUE) >= run.getStartMillis()
                         || managedJobs.entrySet().stream()
                                 .anyMatch(host -> host.getValue().contains(job) && isConnected.test(host.getKey())));

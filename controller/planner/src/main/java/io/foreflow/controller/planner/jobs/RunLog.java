@@ -1,5 +1,7 @@
 package io.foreflow.controller.planner.jobs;
 
+import io.foreflow.common.model.PodApplication;
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
@@ -85,6 +87,20 @@ public final class RunLog {
 
     Optional<JobRun> find(String id) {
         return Optional.ofNullable(byId.get(id));
+    }
+
+    /**
+     * The id under which an application's run is kept, or would be. One in pods has its id alone, unless a run of another namespace
+     * had that first.
+     */
+    String idOf(String application) {
+        return PodApplication.parse(application)
+                .filter(pod -> !byId.containsKey(application)
+                        && find(pod.id())
+                                .map(run -> run.getUser().equals(pod.namespace()))
+                                .orElse(true))
+                .map(PodApplication::id)
+                .orElseGet(() -> Shuffle.listedId(application));
     }
 
     /** The start of the id's latest run if there have been several, and otherwise the earliest of times. */

@@ -15,4 +15,8 @@ public record ShuffleProgress(
     public ShuffleProgress {
         jobId = Shuffle.listedId(jobId);
     }
+
+    ShuffleProgress ofJob(String id) {
+        return new ShuffleProgress(key, id, isFetching, remainingBytes, aloneSeconds, leastSeconds);
+    }
 }
