@@ -1,8 +1,9 @@
 package io.foreflow.controller.core;
 
+import static io.foreflow.controller.core.StoredDirectories.open;
+import static io.foreflow.controller.core.StoredDirectories.unzip;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
@@ -10,20 +11,15 @@ import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.controller.raft.Replica;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.raft.command.ReplicaCommand;
-import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.Transfers;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +39,7 @@ class StoredFormatsTest {
     @ParameterizedTest
     @ValueSource(strings = {"9b87c53a", "94778937"})
     void aClusterOpensWholeOnEveryReplicaAndAgainAfterThisVersionHasWrittenToIt(String release) throws IOException {
-        unzip(release);
+        unzip(release, directory);
         for (int start = 0; start < 2; start++) {
             for (Ledger ledger :
                     open(List.of(directory.resolve("0"), directory.resolve("1"), directory.resolve("2")))) {
@@ -55,7 +51,7 @@ class StoredFormatsTest {
 
     @Test
     void soDoesALoneReplicaOf32c34be() throws IOException {
-        unzip("format-1");
+        unzip("format-1", directory);
         // It does not record that it was alone.
         assertThatThrownBy(() -> open(List.of(directory))).hasMessageContaining("replica recover");
         assertThat(new CommandLine(new ReplicaCommand())
@@ -84,39 +80,5 @@ class StoredFormatsTest {
         assertThat(ledger.bookOf(2).transfers().nextSequence()).isEqualTo(70);
         assertThat(ledger.size()).isEqualTo(355);
         assertThat(ledger.loss().atSeconds()).isZero();
-    }
-
-    private void unzip(String name) throws IOException {
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/stored/" + name + ".zip"))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                Path file = directory.resolve(entry.getName());
-                Files.createDirectories(file.getParent());
-                Files.copy(zip, file);
-            }
-        }
-    }
-
-    /** Runs a replica in each directory until one leads and all have applied its whole log. */
-    private static List<Ledger> open(List<Path> directories) throws IOException {
-        List<Controller> controllers = directories.stream()
-                .map(each -> new Rig(Fixtures::planner, 1).controller)
-                .toList();
-        List<Replica> replicas = new ArrayList<>();
-        try (Ports ports = new Ports()) {
-            List<Address> peers = directories.stream()
-                    .map(each -> Address.loopback(ports.next()))
-                    .toList();
-            for (int id = 0; id < peers.size(); id++) {
-                ReplicaConfig config =
-                        new ReplicaConfig(id, peers, directories.get(id), Duration.ofMillis(300), Optional.empty());
-                replicas.add(Replica.start(config, Network.PLAIN, controllers.get(id), Throwable::printStackTrace));
-            }
-            await().atMost(Duration.ofMinutes(2)).until(() -> replicas.stream()
-                    .map(Replica::status)
-                    .allMatch(status -> status.caughtUp() && status.appliedIndex() == status.lastIndex()));
-        } finally {
-            replicas.forEach(Replica::close);
-        }
-        return controllers.stream().map(Controller::ledger).toList();
     }
 }

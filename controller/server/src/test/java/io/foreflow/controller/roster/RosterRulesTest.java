@@ -310,15 +310,18 @@ class RosterRulesTest {
     }
 
     private void join(String name, String rack, String address) throws IOException {
-        NodeKey key = NodeKey.in(directory.resolve(address));
-        Claim claim = Claim.newBuilder()
-                .setName(name)
+        Claim claim = claimOf(name, NodeKey.in(directory.resolve(address)))
                 .setRackName(rack)
                 .setAddress(address)
-                .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
-                .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8))))
                 .build();
         roster = roster.with(rules().enrol(claim, token));
+    }
+
+    static Claim.Builder claimOf(String name, NodeKey key) {
+        return Claim.newBuilder()
+                .setName(name)
+                .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
+                .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8))));
     }
 
     private RosterRules rules() {
