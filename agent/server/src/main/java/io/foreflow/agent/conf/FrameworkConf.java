@@ -1,7 +1,6 @@
 package io.foreflow.agent.conf;
 
 import io.foreflow.agent.frameworks.Framework;
-import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
 import java.io.StringReader;
@@ -176,10 +175,6 @@ public final class FrameworkConf {
 
     public Stream<String> hadoopValues() {
         return site.texts();
-    }
-
-    public FrameworkSettings toSettings() {
-        return new FrameworkSettings(framework, disks(), logsIfKnown());
     }
 
     /** Logs only help, so it does without those that it cannot find. */

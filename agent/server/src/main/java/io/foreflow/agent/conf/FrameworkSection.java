@@ -28,6 +28,9 @@ public record FrameworkSection(
         @Setting("For executors that run [in pods](kubernetes.md). The logs are then the kubelet's, in /var/log/pods.")
         Optional<KubernetesSettings> kubernetes) {
 
+    public static final FrameworkSection EMPTY =
+            new FrameworkSection(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+
     public FrameworkSettings completeFrom(Optional<Path> directory) {
         Optional<FrameworkConf> conf = directory.flatMap(this::readIfNeeded);
         return new FrameworkSettings(
@@ -39,7 +42,8 @@ public record FrameworkSection(
 
     /** Reads the directory as that of the framework that the agent serves. */
     public FrameworkConf read(Path directory) {
-        return FrameworkConf.read(directory, Optional.of(nameBeside(readIfNeeded(directory))));
+        return readIfNeeded(directory)
+                .orElseGet(() -> FrameworkConf.read(directory, Optional.of(nameBeside(Optional.empty()))));
     }
 
     private Framework nameBeside(Optional<FrameworkConf> conf) {

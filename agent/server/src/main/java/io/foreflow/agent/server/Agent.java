@@ -211,7 +211,7 @@ final class Agent {
                             StatusPort.parameter(query, "mode", Mode.class),
                             Trial.parse(query.getOrDefault("applications", "")));
                 });
-        StatusPort.open(statusServer, config, network, problems);
+        StatusPort.open(statusServer, config, framework, network, problems);
         LOG.info(
                 "Serving host {}: {} on {} disk(s), mode {}",
                 config.host(),

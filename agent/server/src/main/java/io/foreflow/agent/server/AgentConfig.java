@@ -151,15 +151,11 @@ public record AgentConfig(
     }
 
     public Optional<FrameworkConf> readFrameworkConf() {
-        return frameworkConf.map(directory -> framework
-                .map(section -> section.read(directory))
-                .orElseGet(() -> FrameworkConf.read(directory, Optional.empty())));
+        return frameworkConf.map(framework.orElse(FrameworkSection.EMPTY)::read);
     }
 
     /** May read the framework's files. */
     public FrameworkSettings findFramework() {
-        return framework
-                .map(section -> section.completeFrom(frameworkConf))
-                .orElseGet(() -> readFrameworkConf().orElseThrow().toSettings());
+        return framework.orElse(FrameworkSection.EMPTY).completeFrom(frameworkConf);
     }
 }

@@ -29,8 +29,7 @@ public final class DirectoryAccess {
     }
 
     /** For each directory that is there, what is closed in it, or an empty text. */
-    static Map<String, String> survey(AgentConfig config) {
-        FrameworkSettings framework = config.findFramework();
+    static Map<String, String> survey(AgentConfig config, FrameworkSettings framework) {
         List<Path> tables = config.readFrameworkConf()
                 .map(FrameworkConf::dataNodeDirectories)
                 .orElse(List.of());

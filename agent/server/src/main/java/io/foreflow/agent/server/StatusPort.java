@@ -1,5 +1,6 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Scalars;
@@ -16,7 +17,8 @@ final class StatusPort {
     private StatusPort() {}
 
     /** Never fails: the agent works without the port, and without the token that operators' commands need. */
-    static void open(StatusServer server, AgentConfig config, Network network, Problems problems) {
+    static void open(
+            StatusServer server, AgentConfig config, FrameworkSettings framework, Network network, Problems problems) {
         AtomicReference<Optional<String>> token = new AtomicReference<>(Optional.empty());
         config.state()
                 .filter(directory -> config.tls().isEmpty() && config.status().isPresent())
@@ -28,7 +30,7 @@ final class StatusPort {
                 .json(
                         "/api/access",
                         Executors.newSingleThreadExecutor(new DefaultThreadFactory("access", true)),
-                        () -> DirectoryAccess.survey(config));
+                        () -> DirectoryAccess.survey(config, framework));
         config.status()
                 .ifPresent(address -> problems.keepTrying(
                         "There is no status port",

@@ -27,7 +27,7 @@ class FrameworkConfTest {
         Files.writeString(
                 conf.resolve("spark-env.sh"),
                 "# SPARK_LOCAL_DIRS=/old\r\nexport SPARK_LOCAL_DIRS=\"/d 0, /d1\" # two\r\n");
-        assertThat(FrameworkConf.read(conf, Optional.empty()).toSettings())
+        assertThat(FrameworkSection.EMPTY.completeFrom(Optional.of(conf)))
                 .isEqualTo(new FrameworkSettings(
                         Framework.SPARK,
                         List.of(Path.of("/d 0"), Path.of("/d1")),
@@ -43,7 +43,7 @@ class FrameworkConfTest {
                   <property><name>yarn.nodemanager.log-dirs</name><value>/logs</value></property>
                 </configuration>
                 """);
-        assertThat(FrameworkConf.read(conf, Optional.empty()).toSettings())
+        assertThat(FrameworkSection.EMPTY.completeFrom(Optional.of(conf)))
                 .isEqualTo(new FrameworkSettings(
                         Framework.YARN, List.of(Path.of("/d0"), Path.of("/d1")), List.of(Path.of("/logs"))));
     }
@@ -61,7 +61,7 @@ class FrameworkConfTest {
                   &logs;
                 </configuration>
                 """.replace("\n", "\r\n"));
-        assertThat(FrameworkConf.read(conf, Optional.empty()).toSettings())
+        assertThat(FrameworkSection.EMPTY.completeFrom(Optional.of(conf)))
                 .isEqualTo(new FrameworkSettings(
                         Framework.YARN, List.of(Path.of("/data/0"), Path.of("/data/1")), List.of(Path.of("/logs"))));
     }
@@ -167,11 +167,11 @@ class FrameworkConfTest {
     }
 
     private List<Path> disks() {
-        return FrameworkConf.read(conf, Optional.empty()).toSettings().disks();
+        return FrameworkSection.EMPTY.completeFrom(Optional.of(conf)).disks();
     }
 
     private void assertRefused(String cause) {
-        assertThatThrownBy(() -> FrameworkConf.read(conf, Optional.empty()).toSettings())
+        assertThatThrownBy(() -> FrameworkSection.EMPTY.completeFrom(Optional.of(conf)))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(cause);
     }
