@@ -12,7 +12,16 @@ Only the rows in bold were built. The others were reasoned.
 | **The stored second becomes the counter** | Each voiding raises it by at least 1. A token names the value that it follows, and one that names none counts as naming its date. What 0.3.0 had voided stays void, with no migration |
 
 `token` asks the leader. With none, it takes the last value that its directory has heard, and failing that its own clock, which it notes so that the next voiding from there is higher.
-Two things still rest on clocks: a token that names no voiding, and one that is made with no leader and voided from another directory.
+The chart keeps the same note in its Secret, and a voiding also passes [the token that lies in its directory](bugs/helm-token-outlasts-voiding.md).
+
+One thing still rests on clocks: an unused token whose maker had heard of no voiding, and of which the voiding's directory has no trace.
+Made before the voiding by a clock that is ahead, it has the same bytes as one made afterwards by a right clock. So a leader must take both or neither.
+
+| Option | Verdict |
+|---|---|
+| Refuse both, once there has been a voiding | Helm cannot ask a leader, and a mounted Secret cannot take a note. After one shut-out, no node could join such a cluster again |
+| Refuse one that is dated ahead when it is shown | A thief waits |
+| Register each token with the leader | Neither Helm nor 0.3.0 can |
 
 ## A shut-out that is lost with the log
 

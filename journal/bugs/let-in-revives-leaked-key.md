@@ -9,7 +9,7 @@
 **Fix.** Each shut-out stays in the roster with its keys. `--let-in` lifts it only for the name. See [the decision](../trust-without-clocks.md).
 
 A let-in under 0.3.0 erased the key. An agent tries its old certificate before a token, so the leader bars the key then, if the name has no other yet. A key that comes only with a good token, or that has joined again already, cannot be told from a new one.
-The log's earlier entries would tell, but a snapshot drops them.
+The log's earlier entries would tell, but a snapshot drops them. Refusing that key would also keep nobody out, since whoever has a good token can join with a new one.
 
 **Cost.** About 60 bytes of the roster for each shut-out.
 

@@ -2,11 +2,13 @@ package io.foreflow.cli;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
+import io.foreflow.common.tls.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What an operator's directory knows of the voidings of tokens. A token names the last voiding before it, so that their order
@@ -16,14 +18,15 @@ record Voidings(Path directory) {
     /** The last that a leader has told of. */
     private static final String HEARD = "voiding-heard";
 
-    /** The highest that a token has named with no leader's word. */
+    /** The highest that a token has named with no leader's word. The chart writes it too. */
     private static final String ASSUMED = "voiding-assumed";
 
     /** The next voiding must have this number at least, to end every token that was made here. */
     long nextAt(Instant now) {
-        return Math.max(
-                now.getEpochSecond(),
-                1 + Math.max(read(HEARD).orElse(0L), read(ASSUMED).orElse(0L)));
+        return Stream.of(read(HEARD), read(ASSUMED), readToken("token.pem"), readToken("agent/token.pem"))
+                .flatMap(Optional::stream)
+                .map(outlasted -> outlasted + 1)
+                .reduce(now.getEpochSecond(), Math::max);
     }
 
     /** Returns the highest that it has heard of, which is an earlier leader's if the log has gone back. */
@@ -48,6 +51,16 @@ record Voidings(Path directory) {
                     BadInputException.describe("foreflow: the last voiding of tokens is not noted in " + directory, e));
         }
         return Math.max(known, voiding);
+    }
+
+    /** 0.3.0 and its chart made tokens with no note of them. */
+    private Optional<Long> readToken(String name) {
+        try {
+            return Optional.of(
+                    Token.voidingsOutlasted(Token.read(directory.resolve(name)).own()));
+        } catch (IOException | BadInputException none) {
+            return Optional.empty();
+        }
     }
 
     private Optional<Long> read(String name) {

@@ -1,5 +1,6 @@
 package io.foreflow.dist;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -61,6 +63,27 @@ class ChartIT {
         assertThat(after.get("token.pem")).isNotEqualTo(before.get("token.pem"));
         assertThat(podOf("daemonset/ff-agent").at("/containers/0/resources").findValuesAsText("memory"))
                 .containsExactly("3Gi", "3Gi");
+    }
+
+    /** {@code hosts} reads that note in the mounted Secret, and voids beyond it. */
+    @Test
+    void theSecretKeepsTheLatestDateThatAnyOfItsTokensHasHad() throws Exception {
+        String release = " dated release/deploy/chart --namespace dated --set image=foreflow:test";
+        String read = "kubectl get secret dated-certs --namespace dated --output jsonpath={.data.voiding-assumed}";
+        long before = Instant.now().getEpochSecond();
+        cluster.run("helm install --create-namespace" + release);
+        assertThat(new String(Base64.getDecoder().decode(cluster.run(read).strip()), UTF_8))
+                .asLong()
+                .isGreaterThanOrEqualTo(before - 1);
+
+        String ahead = Base64.getEncoder()
+                .encodeToString(Long.toString(before + 86_400).getBytes(UTF_8));
+        cluster.run(
+                "kubectl patch secret dated-certs --namespace dated --field-manager helm --patch {\"data\":{\"voiding-assumed\":\""
+                        + ahead + "\"}}");
+        cluster.run("helm upgrade" + release);
+
+        assertThat(cluster.run(read).strip()).isEqualTo(ahead);
     }
 
     @Test
