@@ -69,4 +69,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          description: Renew it with 'foreflow certs --renew'. No restart is needed.
+          description: Renew it with 'foreflow certs --out DIR --renew NODE'. No restart is needed.

@@ -173,7 +173,7 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
                     + (trust.shutOuts().lists(offered.get(0))
                             ? ""
                             : ". If an earlier release's certs was to let it back in, run this release's"
-                                    + " 'certs --renew NODE', and copy the node's new files"));
+                                    + " 'certs --out DIR --renew NODE', and copy the node's new files"));
         }
         return authorityOf(offered).isPresent()
                 ? Optional.empty()

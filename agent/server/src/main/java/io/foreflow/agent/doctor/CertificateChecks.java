@@ -138,6 +138,7 @@ final class CertificateChecks {
     private String howToRenew(NodeId node) {
         return joins
                 ? "it should have renewed itself, so read in the log of " + node + " why it has not"
-                : "run 'foreflow certs --renew " + node + "' where the authority is, and copy the new files";
+                : "run 'foreflow certs --out . --renew " + node
+                        + "' in the authority's directory, and copy the new files";
     }
 }

@@ -25,6 +25,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ExpiredHostTest {
     @Test
+    void aHostOfATopologyFileIsToldTheWholeCommand(@TempDir Path directory) throws IOException {
+        NodeId node = new NodeId(NodeId.Role.AGENT, 0);
+        Findings findings = new Findings();
+
+        new CertificateChecks(false)
+                .run(
+                        Authority.in(directory).issue(node),
+                        node,
+                        List.of(),
+                        Instant.now().plus(Duration.ofDays(800)),
+                        findings);
+
+        assertThat(findings.all().toString()).contains("'foreflow certs --out . --renew agent0'");
+    }
+
+    @Test
     void aJoinedHostIsToldToGetATokenAndItsAgentsPortIsNotBlamed(@TempDir Path directory) throws IOException {
         try (HostFiles host = new HostFiles(directory);
                 ServerSocket agent = new ServerSocket(host.statusPort, 1, InetAddress.getLoopbackAddress())) {
@@ -64,7 +80,7 @@ class ExpiredHostTest {
 
             assertThat(findings.all().toString())
                     .contains("expired at", "foreflow token")
-                    .doesNotContain("certs --renew", "cannot listen");
+                    .doesNotContain("--renew", "cannot listen");
         }
     }
 }
