@@ -76,7 +76,7 @@ public record Forecast(
         Estimate end = outcomes.night();
         Map<Part, Estimate> due = new LinkedHashMap<>();
         for (Part part : present) {
-            if (Double.isFinite(part.deadlineSeconds)) {
+            if (Double.isFinite(part.atRiskSeconds)) {
                 due.put(part, outcomes.endOf(part));
             }
         }
@@ -92,17 +92,17 @@ public record Forecast(
         }
         List<AtRisk> atRisk = new ArrayList<>();
         due.forEach((part, estimate) -> {
-            if (estimate.latest() > part.deadlineSeconds) {
+            if (estimate.latest() > part.atRiskSeconds) {
                 atRisk.add(new AtRisk(
                         part.name(),
-                        tonight.millisAt(part.deadlineSeconds),
+                        tonight.millisAt(part.atRiskSeconds),
                         tonight.millisAt(estimate.expected()),
                         tonight.millisAt(estimate.latest())));
             }
         });
         for (Part part : tonight.parts) {
-            if (tonight.isMissed(part) && part.job.tookSeconds > part.deadlineSeconds) {
-                atRisk.add(new AtRisk(part.name(), tonight.millisAt(part.deadlineSeconds), 0, 0));
+            if (tonight.isMissed(part) && part.job.tookSeconds > part.atRiskSeconds) {
+                atRisk.add(new AtRisk(part.name(), tonight.millisAt(part.atRiskSeconds), 0, 0));
             }
         }
         for (Stranger stranger : strangers) {

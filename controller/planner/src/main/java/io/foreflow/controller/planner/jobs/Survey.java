@@ -64,7 +64,8 @@ final class Survey {
 
     synchronized Tonight tonightOf(
             Routine routine, Map<Identity, JobRun> identified, ShuffleTimes times, long nowMillis) {
-        return new Tonight(routine, identified, times, nights, matched::deadlineOf, nowMillis);
+        return new Tonight(
+                routine, identified, times, nights, run -> matched.of(run).deadline(), nowMillis);
     }
 
     private Routine routineOf(List<JobRun> earlier, List<JobRule> inForce, long tonight) {

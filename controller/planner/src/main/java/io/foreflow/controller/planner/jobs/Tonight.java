@@ -92,6 +92,8 @@ final class Tonight {
         double chainSeconds;
         /** The time of day by which its own rule wants it over, or infinity. */
         double deadlineSeconds;
+        /** That, or the end of the duration in its rule once it runs. */
+        double atRiskSeconds;
         /** When it must end, for its own deadline and those of the jobs after it. */
         double dueSeconds;
 
@@ -140,7 +142,7 @@ final class Tonight {
             Map<Identity, JobRun> runs,
             ShuffleTimes times,
             Nights nights,
-            Function<JobRun, Optional<LocalTime>> deadlines,
+            Function<JobRun, Optional<Deadline>> deadlines,
             long nowMillis) {
         this.routine = routine;
         this.times = times;
@@ -166,7 +168,10 @@ final class Tonight {
         parts.forEach(part -> match(part, unknown));
         for (int i = parts.size() - 1; i >= 0; i--) {
             Part part = parts.get(i);
-            part.deadlineSeconds = deadlineSeconds(part, deadlines.apply(part.sample()));
+            Optional<Deadline> deadline = deadlines.apply(part.sample());
+            part.deadlineSeconds = deadlineSeconds(part, deadline.flatMap(Deadline::timeOfDay));
+            part.atRiskSeconds =
+                    part.run.flatMap(run -> endOfAllowance(run, deadline)).orElse(part.deadlineSeconds);
             part.isPassed = successors(part).anyMatch(next -> next.run
                     .map(run -> secondsTo(run.getStartMillis()) >= part.readySeconds)
                     .orElse(next.isPassed));
@@ -214,6 +219,12 @@ final class Tonight {
                 .orElse(Double.POSITIVE_INFINITY);
     }
 
+    /** The soonest that a deadline which is a duration can pass, since no map output comes before the run's start. */
+    Optional<Double> endOfAllowance(JobRun run, Optional<Deadline> deadline) {
+        return deadline.filter(given -> given.timeOfDay().isEmpty())
+                .map(given -> secondsTo(run.getStartMillis() + given.allowed().toMillis()));
+    }
+
     private double deadlineSeconds(Part part, Optional<LocalTime> deadline) {
         return deadline.map(time -> {
                     long usualMillis = nights.millisAt(night, part.job.startSeconds);
@@ -239,7 +250,7 @@ final class Tonight {
                         || before.job.freesSeconds <= part.job.startSeconds);
     }
 
-    /** Finds when it was ready, and lets an unknown run that started then stand in for it, as after a change of name. */
+    /** Finds when it was ready, and lets its user's unknown run that started then stand in for it, as after a change of name. */
     private void match(Part part, NavigableSet<JobRun> unknown) {
         part.readySeconds = predecessors(part)
                 .mapToDouble(before -> before.run.isPresent() ? before.endSeconds : before.readySeconds)
@@ -253,13 +264,13 @@ final class Tonight {
             part.readySeconds = secondsTo(part.sample().getEndMillis());
             part.latestReadySeconds = part.readySeconds;
             part.run = Optional.empty();
-        }
-        if (part.run.isEmpty() && part.readySeconds <= 0 && routine.expects(part.job)) {
+        } else if (part.run.isEmpty() && part.readySeconds <= 0 && routine.expects(part.job)) {
             ToDoubleFunction<JobRun> off = run -> Math.abs(secondsTo(run.getStartMillis()) - part.readySeconds);
             JobRun probe = JobRun.newBuilder()
                     .setStartMillis(millisAt(part.readySeconds))
                     .build();
             part.run = Stream.concat(Stream.ofNullable(unknown.lower(probe)), Stream.ofNullable(unknown.ceiling(probe)))
+                    .filter(run -> run.getUser().equals(part.job.newest().getUser()))
                     .filter(run -> off.applyAsDouble(run) <= routine.lagSeconds)
                     .min(Comparator.comparingDouble(off));
             part.isReplaced = part.run.map(unknown::remove).orElse(false);

@@ -389,6 +389,43 @@ class TimesOfNightTest {
         assertDue(foresight(TWO_AM.plusMinutes(250)).forecast(), TWO_AM.plusHours(4));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatOutlastsTheDurationInItsRule(boolean isLearnt) {
+        nightly(isLearnt ? "ledger" : "export", isLearnt ? TWO_AM : TWO_AM.minusHours(3), 50);
+        running("ledger", TWO_AM);
+
+        deadline("3h");
+        assertThat(foresight(TWO_AM.plusMinutes(5)).forecast().atRisk()).isEmpty();
+        deadline("20m");
+        assertDue(foresight(TWO_AM.plusMinutes(5)).forecast(), TWO_AM.plusMinutes(20));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, ''", "true, ana", "false, ana"})
+    void aQueryIsNotTakenForAJobThatHasFailedOrIsAnotherUsers(boolean hasFailed, String user) {
+        nightly("ledger", TWO_AM, 60);
+        deadline("03:05");
+        RunLogChange.Builder tonight = RunLogChange.newBuilder();
+        if (hasFailed) {
+            tonight.addRuns(JobRun.newBuilder()
+                    .setId("1")
+                    .setName("ledger")
+                    .setStartMillis(millis(TWO_AM))
+                    .setEndMillis(millis(TWO_AM) + 200)
+                    .setFailed(true));
+        }
+        log.apply(tonight.addRuns(JobRun.newBuilder()
+                        .setId("2")
+                        .setName("select")
+                        .setUser(user)
+                        .setStartMillis(millis(TWO_AM) + 300)
+                        .setEndMillis(millis(TWO_AM) + 60_000))
+                .build());
+
+        assertDue(foresight(TWO_AM.plusMinutes(10)).forecast(), TWO_AM.plusMinutes(65));
+    }
+
     @Test
     void soIsOneThatTheNextJobHasStartedWithout() {
         nightly("ledger", TWO_AM, 60);
