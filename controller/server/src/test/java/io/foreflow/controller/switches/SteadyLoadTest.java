@@ -88,6 +88,20 @@ class SteadyLoadTest {
         assertThat(settle(fabric)).as("%s", fabric).matches(Period::isStill);
     }
 
+    /** In these seeds an even share nearly fills the link, and really does only once a minute or so. */
+    @ParameterizedTest
+    @ValueSource(ints = {103, 175, 179, 223, 272})
+    void aWeakLinkThatIsSeldomFullIsNotTakenForRepaired(int seed) {
+        SteadyFabric fabric = withWeakLink(seed, 0.6, 0.8, 0.015, 0.035);
+        fabric.run(20);
+
+        assertThat(IntStream.range(20, 360)
+                        .mapToObj(second -> fabric.run(1).weightMax())
+                        .dropWhile(weight -> weight >= 0.2))
+                .isNotEmpty()
+                .doesNotContain(0.25);
+    }
+
     /** In seed 45 the link is first full after 132 s. In seed 71 its estimate is refined after 148. */
     @Test
     @ExpectedToFail(value = "a link shows its capacity only while it is full", withExceptions = AssertionError.class)

@@ -63,6 +63,9 @@ public final class LinkEstimate {
     /** When it was last full. */
     private long fullNanos;
 
+    /** When that spell of full windows began. */
+    private long filledNanos;
+
     private double averageUnseen;
     private double unseen;
     /**
@@ -188,6 +191,7 @@ public final class LinkEstimate {
             double smoothing,
             List<LinkEstimate> rack) {
         load = rate;
+        filledNanos = backlogged && !full ? heardNanos : filledNanos;
         full = backlogged;
         dipped &= full;
         double unseenSmoothing = Math.min(smoothing, RUNNING_ERROR * nominal / ownRateError);
@@ -223,8 +227,8 @@ public final class LinkEstimate {
 
     /**
      * A link shows its capacity only while it is full, so finding out whether it has recovered may fill it, and move transfers to
-     * it and back. That is of use only if another link is full, and is harmless if this one already bears an even share. The last load
-     * and queue of a link whose reporter is silent say nothing of either.
+     * it and back. That is of use only if another link is full, and is harmless if this one already bears an even share that is not about
+     * what has filled it for a moment. The last load and queue of a link whose reporter is silent say nothing of either.
      */
     private boolean isWorthTrying(List<LinkEstimate> rack) {
         List<LinkEstimate> others = rack.stream()
@@ -232,8 +236,13 @@ public final class LinkEstimate {
                 .toList();
         double evenLoad =
                 others.stream().mapToDouble(link -> link.load).average().orElse(0);
+        boolean mayBeAtItsLimit = fullNanos - filledNanos < CALM_NANOS
+                && load > WELL_USED * fullRate
+                && load <= fullRate + LOAD_NOISE * nominal;
         return others.stream().anyMatch(link -> link.full)
-                || (load >= evenLoad - LOAD_NOISE * nominal && heardNanos - fullNanos >= CALM_NANOS);
+                || (load >= evenLoad - LOAD_NOISE * nominal
+                        && heardNanos - fullNanos >= CALM_NANOS
+                        && !mayBeAtItsLimit);
     }
 
     private boolean isLate(long nowNanos, long byNanos) {
