@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -89,8 +90,14 @@ class HeldReducersIT {
             }
 
             @Override
-            public Runnable whileReadable(int descriptor, Runnable read) {
-                Future<?> reads = loop.scheduleWithFixedDelay(read, 0, 1, MILLISECONDS);
+            public Runnable whileReadable(int descriptor, BooleanSupplier read) {
+                Future<?> reads = loop.scheduleWithFixedDelay(
+                        () -> {
+                            boolean unused = read.getAsBoolean();
+                        },
+                        0,
+                        1,
+                        MILLISECONDS);
                 return () -> reads.cancel(false);
             }
         };

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -38,8 +39,8 @@ public final class HookDoor implements AutoCloseable {
         /** Safe from any thread. The task is short, and should not wait behind reads. */
         void execute(Runnable task);
 
-        /** Runs {@code read} again and again while the descriptor has something to read, and perhaps otherwise. Returns what ends that. */
-        Runnable whileReadable(int descriptor, Runnable read);
+        /** Runs {@code read} again and again while the descriptor has something to read or it returns true, and perhaps otherwise. Returns what ends that. */
+        Runnable whileReadable(int descriptor, BooleanSupplier read);
     }
 
     /**

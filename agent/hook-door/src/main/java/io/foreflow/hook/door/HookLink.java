@@ -11,7 +11,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,9 @@ public final class HookLink {
     private static final long HELLO_SECONDS = 10;
     private static final ThreadLocal<ByteBuffer> SCRATCH =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PIPE_BYTES));
+
+    /** A full pipe holds thousands of requests, which can take longer than a lease lasts. */
+    private static final long TURN_NANOS = 5_000_000;
 
     /** For what may wait for the disk that the pipes are named on. */
     private static final Executor APART = task -> thread("hook-pipes", task).start();
@@ -46,6 +50,7 @@ public final class HookLink {
     // The loop's.
     private final Inbox inbox = Inbox.ofEvents(new EventsPipe());
     private final ByteBuffer unwritten = ByteBuffer.allocate(PIPE_BYTES);
+    private Iterator<ByteBuffer> batch = Collections.emptyIterator();
     private @Nullable HookListener listener;
 
     private HookLink(Invitation invitation, int uid, HookDoor.Terms terms) {
@@ -131,23 +136,36 @@ public final class HookLink {
         }
     }
 
-    /** One batch, so that a hook which says too much fills only its own pipe. */
-    private void read() {
+    /** Part of one batch, so that a hook which says too much fills only its own pipe. Returns whether some is left. */
+    private boolean read() {
         try {
-            for (ByteBuffer frame : whyClosed.isDone() ? List.<ByteBuffer>of() : inbox.readOnce()) {
-                if (listener == null) {
-                    welcome(frame.duplicate());
-                    listener = terms.onHook().apply(this);
-                }
-                if (!whyClosed.isDone()) {
-                    EventCodec.decode(frame, listener);
-                }
+            if (!whyClosed.isDone() && !batch.hasNext()) {
+                batch = inbox.readOnce().iterator();
+            }
+            long beganNanos = System.nanoTime();
+            while (hasFrames() && System.nanoTime() - beganNanos < TURN_NANOS) {
+                hear(batch.next());
             }
             if (listener != null && !whyClosed.isDone()) {
                 listener.batchEnded();
             }
         } catch (IOException | RuntimeException e) {
             whyClosed.complete(e.toString());
+        }
+        return hasFrames();
+    }
+
+    private boolean hasFrames() {
+        return batch.hasNext() && !whyClosed.isDone();
+    }
+
+    private void hear(ByteBuffer frame) throws IOException {
+        if (listener == null) {
+            welcome(frame.duplicate());
+            listener = terms.onHook().apply(this);
+        }
+        if (!whyClosed.isDone()) {
+            EventCodec.decode(frame, listener);
         }
     }
 

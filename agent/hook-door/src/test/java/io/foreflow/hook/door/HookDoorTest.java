@@ -34,6 +34,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,8 +54,14 @@ class HookDoorTest {
         }
 
         @Override
-        public Runnable whileReadable(int descriptor, Runnable read) {
-            Future<?> reads = loop.scheduleWithFixedDelay(read, 0, 1, TimeUnit.MILLISECONDS);
+        public Runnable whileReadable(int descriptor, BooleanSupplier read) {
+            Future<?> reads = loop.scheduleWithFixedDelay(
+                    () -> {
+                        boolean unused = read.getAsBoolean();
+                    },
+                    0,
+                    1,
+                    TimeUnit.MILLISECONDS);
             return () -> reads.cancel(false);
         }
     };
@@ -166,6 +174,23 @@ class HookDoorTest {
         assertThat(heard.take()).contains("closed", "no such stream");
         hooks.get(2).events.opened(1, 2, 3, 0, 0, new byte[Events.CALL_BYTES_MAX]);
         assertThat(heard.take()).isEqualTo("opened " + Events.CALL_BYTES_MAX);
+    }
+
+    /** The same loop renews the leases. Each of these events takes it a millisecond or more. */
+    @Test
+    void aBurstOfEventsLeavesTheLoopTurnsAndIsHeardInOrder() throws Exception {
+        openDoor();
+        FakeHook hook = new FakeHook(1);
+        assertThat(heard.take()).isEqualTo("hello 1");
+        Outbox burst = new Outbox(Integer.MAX_VALUE);
+        IntStream.range(0, 150).forEach(new EventCodec(burst)::disconnected);
+
+        burst.flushTo(hook.pipes.out());
+
+        await().atMost(Duration.ofSeconds(50)).until(() -> heard.size() == 151);
+        assertThat(List.copyOf(heard).indexOf("turn")).isBetween(1, 10);
+        heard.remove("turn");
+        assertThat(heard).map(Integer::valueOf).isSorted().doesNotHaveDuplicates();
     }
 
     @Test
@@ -304,6 +329,17 @@ class HookDoorTest {
         @Override
         public void opened(long connection, long stream, int chunks, int asked, int answered, byte[] call) {
             heard.add("opened " + call.length);
+        }
+
+        @Override
+        public void disconnected(long connection) {
+            heard.add(Long.toString(connection));
+            if (connection == 0) {
+                loop.execute(() -> heard.add("turn"));
+            }
+            for (long beganNanos = System.nanoTime(); System.nanoTime() - beganNanos < 1_000_000; ) {
+                Thread.onSpinWait();
+            }
         }
 
         @Override

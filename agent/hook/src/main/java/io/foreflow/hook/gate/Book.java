@@ -151,6 +151,7 @@ public final class Book {
     /** Ends whatever the lease no longer covers. */
     void enforceLease() {
         long nowNanos = clockNanos.getAsLong();
+        lease.look(nowNanos);
         if (!lease.allowsHolds(nowNanos) && mayBeHolding.getAndSet(false)) {
             gates.values().forEach(Gate::poke);
         }

@@ -3,6 +3,7 @@ package io.foreflow.hook.gate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.foreflow.hook.protocol.Orders;
+import org.jspecify.annotations.Nullable;
 
 /** What one agent may have for now. Each agent gets a new one, and nothing that was held under the last carries over. */
 final class Lease {
@@ -17,6 +18,7 @@ final class Lease {
     final long quietNanos;
     final long limitNanos;
 
+    private final Pauses pauses = new Pauses(LOOK_NANOS);
     private volatile Term term = new Term(0, 0, 0);
 
     // Only the thread that reads orders uses these.
@@ -30,6 +32,9 @@ final class Lease {
         final long startNanos;
         final long holdNanos;
         final long marksNanos;
+
+        /** When a look first found its time for holds over. */
+        volatile @Nullable Long foundOverNanos;
 
         Term(long startNanos, long holdNanos, long marksNanos) {
             this.startNanos = startNanos;
@@ -68,7 +73,22 @@ final class Lease {
 
     boolean allowsHolds(long nowNanos) {
         Term now = term;
-        return now.holdNanos > 0 && nowNanos - now.startNanos < now.holdNanos;
+        return now.holdNanos > 0 && (nowNanos - now.startNanos < now.holdNanos || mayBeRenewed(now, nowNanos));
+    }
+
+    /** After a pause the agent's renewals are still in the pipe. They have until the next look, however many pauses follow. */
+    private boolean mayBeRenewed(Term over, long nowNanos) {
+        Long foundNanos = over.foundOverNanos;
+        return pauses.isWaking(nowNanos) && (foundNanos == null || nowNanos - foundNanos < LOOK_NANOS);
+    }
+
+    /** Whoever enforces it is about to. */
+    void look(long nowNanos) {
+        pauses.beat(nowNanos);
+        Term now = term;
+        if (now.foundOverNanos == null && nowNanos - now.startNanos >= now.holdNanos) {
+            now.foundOverNanos = nowNanos;
+        }
     }
 
     boolean allowsMarks(long nowNanos) {

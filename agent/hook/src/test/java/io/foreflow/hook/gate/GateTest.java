@@ -272,6 +272,39 @@ class GateTest {
         assertThat(rig.served).hasSize(1);
     }
 
+    /** As after a collection of garbage. The agent's renewals are in the pipe, and the thread that reads them wakes last. */
+    @ParameterizedTest
+    @ValueSource(ints = {90, 200, 5000})
+    void aPauseOfTheServerLetsNothingGo(int pauseMillis) {
+        rig.gate.opened(1, 2, new byte[0]);
+        rig.ask(1, 0, false);
+        rig.passMillis(50, true);
+
+        rig.elapsedNanos += MILLISECONDS.toNanos(pauseMillis);
+        rig.ask(1, 1, false);
+        rig.passMillis(20, false);
+        rig.passMillis(200, true);
+
+        assertThat(rig.served).isEmpty();
+    }
+
+    @Test
+    void pausesKeepRequestsForASilentAgentOnlyOnce() {
+        rig.gate.opened(1, 2, new byte[0]);
+        rig.ask(1, 0, false);
+        rig.passMillis(50, true);
+
+        for (int pauses = 0; pauses < 3; pauses++) {
+            rig.elapsedNanos += MILLISECONDS.toNanos(55);
+            rig.passMillis(5, false);
+        }
+        assertThat(rig.served).hasSize(1);
+
+        rig.elapsedNanos += MILLISECONDS.toNanos(200);
+        rig.ask(1, 1, false);
+        assertThat(rig.served).hasSize(2);
+    }
+
     @Test
     void oneClientGetsAQuarterOfTheMemoryAndThenGoesUnheld() {
         rig.gate.opened(1, 100_000, new byte[100]);

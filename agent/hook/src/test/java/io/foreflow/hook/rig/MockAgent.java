@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 
 /** An agent with no policy. It writes down what it hears, asks for holds, and releases only what a test tells it to. */
 public final class MockAgent implements AutoCloseable {
@@ -51,8 +52,14 @@ public final class MockAgent implements AutoCloseable {
             }
 
             @Override
-            public Runnable whileReadable(int descriptor, Runnable read) {
-                Future<?> reads = loop.scheduleWithFixedDelay(read, 0, 1, MILLISECONDS);
+            public Runnable whileReadable(int descriptor, BooleanSupplier read) {
+                Future<?> reads = loop.scheduleWithFixedDelay(
+                        () -> {
+                            boolean unused = read.getAsBoolean();
+                        },
+                        0,
+                        1,
+                        MILLISECONDS);
                 return () -> reads.cancel(false);
             }
         };

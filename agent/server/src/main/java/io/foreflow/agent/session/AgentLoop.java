@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,7 @@ public final class AgentLoop extends SingleThreadIoEventLoop {
         }
 
         @Override
-        public Runnable whileReadable(int descriptor, Runnable read) {
+        public Runnable whileReadable(int descriptor, BooleanSupplier read) {
             IoRegistration watch = register(new Watched(descriptor, read))
                     .syncUninterruptibly()
                     .getNow();
@@ -105,10 +106,10 @@ public final class AgentLoop extends SingleThreadIoEventLoop {
     /** Each read is a task, since hundreds of hooks may be ready at once. */
     private final class Watched implements EpollIoHandle {
         private final FileDescriptor descriptor;
-        private final Runnable read;
+        private final BooleanSupplier read;
         private boolean isQueued;
 
-        Watched(int descriptor, Runnable read) {
+        Watched(int descriptor, BooleanSupplier read) {
             this.descriptor = new FileDescriptor(descriptor);
             this.read = read;
         }
@@ -120,11 +121,17 @@ public final class AgentLoop extends SingleThreadIoEventLoop {
 
         @Override
         public void handle(IoRegistration watch, IoEvent event) {
+            queue();
+        }
+
+        private void queue() {
             if (!isQueued) {
                 isQueued = true;
                 timers.execute(() -> {
                     isQueued = false;
-                    read.run();
+                    if (read.getAsBoolean()) {
+                        queue();
+                    }
                 });
             }
         }

@@ -3,9 +3,11 @@ package io.foreflow.agent.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.net.Network;
+import io.foreflow.linux.Libc;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +85,24 @@ class AgentLoopTest {
     }
 
     @Test
+    void aReadThatHasMoreToDoGoesOnThoughItsPipeIsEmpty() throws Exception {
+        FileDescriptor[] pipe = FileDescriptor.pipe();
+        opened.addAll(List.of(pipe));
+        pipe[1].write(ByteBuffer.allocateDirect(1), 0, 1);
+
+        loop.timers.execute(() -> tasksBefore.thenRun(loop.pipes.whileReadable(pipe[0].intValue(), () -> {
+            if (tasks++ == 0) {
+                Libc.read(pipe[0].intValue(), ByteBuffer.allocateDirect(1), 1);
+            } else if (tasks == FLOOD) {
+                tasksBefore.complete(tasks);
+            }
+            return tasks < FLOOD;
+        })));
+
+        assertThat(tasksBefore.get()).isEqualTo(FLOOD);
+    }
+
+    @Test
     void aTaskThatThrowsIsReported() throws Exception {
         loop.timers.after(0, () -> {
             throw new IllegalStateException("a mistake");
@@ -113,7 +133,10 @@ class AgentLoopTest {
             FileDescriptor[] pipe = FileDescriptor.pipe();
             pipe[1].close();
             opened.add(pipe[0]);
-            tasksBefore.thenRun(loop.pipes.whileReadable(pipe[0].intValue(), read));
+            tasksBefore.thenRun(loop.pipes.whileReadable(pipe[0].intValue(), () -> {
+                read.run();
+                return false;
+            }));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
