@@ -1,5 +1,6 @@
 package io.foreflow.hook.hadoop;
 
+import io.foreflow.hook.PrivateFields;
 import io.foreflow.hook.gate.PassingThreads;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,9 +1,9 @@
 package io.foreflow.hook.hadoop.linked;
 
+import io.foreflow.hook.PrivateFields;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Link;
 import io.foreflow.hook.hadoop.OpenBlocks;
-import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
 import java.util.Collection;
 import java.util.concurrent.ScheduledThreadPoolExecutor;

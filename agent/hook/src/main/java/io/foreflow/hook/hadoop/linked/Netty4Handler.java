@@ -1,8 +1,8 @@
 package io.foreflow.hook.hadoop.linked;
 
+import io.foreflow.hook.PrivateFields;
 import io.foreflow.hook.gate.Gate;
 import io.foreflow.hook.hadoop.OpenBlocks;
-import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.netty.linked.Progress;
 import io.netty.buffer.ByteBuf;

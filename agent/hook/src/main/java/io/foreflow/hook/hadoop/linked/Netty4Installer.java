@@ -1,8 +1,8 @@
 package io.foreflow.hook.hadoop.linked;
 
+import io.foreflow.hook.PrivateFields;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.hadoop.OpenBlocks;
-import io.foreflow.hook.hadoop.PrivateFields;
 import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.netty.linked.NettyConnection;
 import io.foreflow.hook.netty.linked.Unmarking;

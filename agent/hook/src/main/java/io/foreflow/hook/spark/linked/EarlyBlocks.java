@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessMode;
@@ -243,9 +244,7 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
     private synchronized void endLook(@Nullable Found early) {
         if (early != null) {
             if (early.block instanceof FileSegmentManagedBuffer) {
-                FileSegmentManagedBuffer own = (FileSegmentManagedBuffer) early.block;
-                early.block =
-                        new FileSegmentManagedBuffer(settings, names.take(own.getFile()), own.getOffset(), own.size());
+                early.block = withSharedName((FileSegmentManagedBuffer) early.block);
             }
             ready.add(early);
         }
@@ -255,6 +254,14 @@ final class EarlyBlocks implements Iterator<@Nullable ManagedBuffer>, Runnable {
             discard();
         }
         queue();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private ManagedBuffer withSharedName(FileSegmentManagedBuffer own) {
+        File shared = names.take(own.getFile());
+        return shared == own.getFile()
+                ? own
+                : new FileSegmentManagedBuffer(settings, shared, own.getOffset(), own.size());
     }
 
     private boolean needsLook() {

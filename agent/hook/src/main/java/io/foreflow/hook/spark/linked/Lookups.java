@@ -1,5 +1,6 @@
 package io.foreflow.hook.spark.linked;
 
+import io.foreflow.hook.PrivateFields;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.PassingThreads;
 import io.netty.channel.Channel;
@@ -19,9 +20,9 @@ import org.apache.spark.network.util.TransportConf;
  * all blocks up as it opens their stream. All of a server's connections share this.
  */
 final class Lookups {
-    private final Field requests = field(TransportChannelHandler.class, "requestHandler");
-    private final Field manager = field(TransportRequestHandler.class, "streamManager");
-    private final Field streams = field(OneForOneStreamManager.class, "streams");
+    private final Field requests = PrivateFields.find(TransportChannelHandler.class, "requestHandler");
+    private final Field manager = PrivateFields.find(TransportRequestHandler.class, "streamManager");
+    private final Field streams = PrivateFields.find(OneForOneStreamManager.class, "streams");
     private final Field blocks;
     private final Field isLazy;
     private final SharedNames names;
@@ -31,15 +32,9 @@ final class Lookups {
 
     Lookups(Book book) throws ReflectiveOperationException {
         Class<?> stream = Class.forName(OneForOneStreamManager.class.getName() + "$StreamState");
-        blocks = field(stream, "buffers");
-        isLazy = field(stream, "isBufferMaterializedOnNext");
+        blocks = PrivateFields.find(stream, "buffers");
+        isLazy = PrivateFields.find(stream, "isBufferMaterializedOnNext");
         names = new SharedNames(book);
-    }
-
-    private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
-        Field field = owner.getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
     }
 
     /** The connection's thread owns it. */

@@ -1,8 +1,8 @@
-package io.foreflow.hook.hadoop;
+package io.foreflow.hook;
 
 import java.lang.reflect.Field;
 
-/** A ShuffleHandler shows neither its limit on connections, nor their count, nor the files that it sends. */
+/** Servers show neither their limits, nor their streams, nor the files that they send. */
 public final class PrivateFields {
     private PrivateFields() {}
 
@@ -27,7 +27,7 @@ public final class PrivateFields {
         }
     }
 
-    private static Field find(Class<?> type, String name) throws NoSuchFieldException {
+    public static Field find(Class<?> type, String name) throws NoSuchFieldException {
         try {
             Field field = type.getDeclaredField(name);
             field.setAccessible(true);
