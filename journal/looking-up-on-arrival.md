@@ -11,7 +11,7 @@ One thread does the look-ups, and ends when idle. If it was kept waiting for 200
 | Memory | A held request is charged 224 bytes in place of 160, and each file's name once |
 | A fourth thread | While requests are held |
 | Reads of indexes that nobody has cached | They come at the request and not at its release, one at a time |
-| Five private fields of Spark's | The hook stands aside in a Spark that lacks them |
+| Five private fields of Spark's | The hook stands aside in a Spark that lacks them. `isBufferMaterializedOnNext` came in 2022 with SPARK-38683, so every release that the hook knows has it |
 
 | Rejected on paper | Why |
 |---|---|
@@ -31,3 +31,5 @@ One thread does the look-ups, and ends when idle. If it was kept waiting for 200
 The wait is for a directory that was moved elsewhere, which no path tells from a deleted one. If it stays away for longer, a client with more retries than the server's settings loses them.
 A descriptor on each directory would, but there can be thousands, and they would keep `umount` from working.
 Taking the executor's own directory as proof failed its test, since that can be the mount point.
+Closing the connection after the wait would let the client try again, but then a deletion would use up the retries of the connection's other fetches.
+`MissingFilesIT.aHeldFetchWhoseDirectoryOutstaysTheServersRetriesIsNotRefused` and `norIsOneWhoseLookUpWasLateAndWhoseDiskStaysAway` are expected to fail.

@@ -92,7 +92,6 @@ None of these has been shown to be a bug, or ruled out.
 | With 150,000 shuffles on one host, a plan took 0.8 s and there was an election | Seen once |
 | An agent that starts as `localhost` joins again under that name | Seen once |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
-| A held connection gets no sign of life while its thread sends others' blocks that are not held | Read |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
 | A leader handed over just after its first snapshot, on four cores | Seen once |
 | An agent that restarted with a refused key logged no cause for 35 s | Seen twice |
@@ -100,7 +99,6 @@ None of these has been shown to be a bug, or ruled out.
 | With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
 | With the site's certificates, a moved and renamed host did not restart to join again | Seen once |
 | Ending one connection's mark ends that of another host's connection from the same port number | Read |
-| A Spark that lacks `isBufferMaterializedOnNext` may now be left alone by the hook | Read |
 
 After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
 

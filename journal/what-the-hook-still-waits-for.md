@@ -8,6 +8,7 @@
 | Take the DataNode's dataset lock | [It takes none](bugs/held-read-opens-block-late.md) |
 | Copy all its calls for a new agent, under the lock that new streams need | It lists them under the lock, and encodes a few at a time as the agent reads |
 | Start `mkfifo` in a pod | It still does, on its own thread, once for each agent. Java 8 has no other way without native code |
+| Keep Hadoop's held blocks open | It still does. The server has opened them, and keeps as many open for a slow reducer |
 
 **A hung disk still stops a server's thread once its requests go**, at the last limit or after the agent's death. Plain Spark stops at once. Nothing was built for it.
 
@@ -19,3 +20,6 @@
 
 A thread does now turn to its other connections after 10 ms at a disk, so one connection's released blocks no longer all go before another's.
 Two tests in `FetchesIT` are expected to fail: `aRequestForAHungDiskThatGoesAtTheLimitDelaysNoOtherDisksFetch` and `afterTheAgentsDeathAHeldFetchWaitsForNoOtherDisk`.
+
+**While a thread waits for a disk, its held connections get no sign of life.** A plain server's would hear nothing either. Another thread cannot write one, since only the server's knows where a message ends, and owns the cipher's state.
+`FetchesIT.aHeldConnectionGetsSignsOfLifeWhileItsThreadReadsAnothersBlock` is expected to fail.

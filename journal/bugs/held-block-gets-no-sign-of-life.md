@@ -6,4 +6,7 @@
 
 **Fix.** None. That fix stays, since the bug before it failed jobs with default settings. Chunked encoding mended both, but [can run a Tez task out of memory](../chunked-signs-of-life.md). It is a [known issue](../../docs/known-issues.md).
 
+The clients leave no third way. Both blame every remaining map unless they have read a whole header, and only the block's bytes can follow one.
+So a reducer either waits where a broken connection blames many maps, or its next byte needs the disk, or the transport must have padding, as chunks do.
+
 **Test.** `GateTest.aHeldMapGetsASignOfLifeWhileItsDiskStalls`, which is expected to fail.

@@ -16,5 +16,7 @@ These are a spindle's operations and seeks, in one run each. Eight clients read 
 | 16 footers | 32, 25 | 48, 44 | 48, 44 |
 
 What is left is one operation for each block, as [the DataNode opens it first](held-read-opens-block-late.md), and one seek for each long read, whose first 2 MB take no turn.
+Sparing that seek needs a way to learn that a block is cold without reading it, or a cached read would wait for the disk. Linux tells only the file's owner, and [the DataNode's way of asking](hung-disk-freezes-datanode.md) can stop its JVM.
+A read with `RWF_NOWAIT` was tried. On Linux 7.3 it reports a missing page, but also sends the disk to it.
 
-**Tests.** `BlockPagesTest.whereLinuxDoesNotTellAShortRangeIsLookedAtOnlyOnceOneWasCut` and `thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads`.
+**Tests.** `DiskScansTest.aColdLongReadTakesTheHeadOnlyInItsTurn`, which is expected to fail, `BlockPagesTest.whereLinuxDoesNotTellAShortRangeIsLookedAtOnlyOnceOneWasCut` and `thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads`.

@@ -129,6 +129,20 @@ class DataNodeIT extends OnHost {
         assertThat(read.get()).isEqualTo("right");
     }
 
+    @Test
+    void writesAndReadsAreToldOfWithNoLookAtTheirDisk() throws Exception {
+        host.startHdfs("write", "range:0:5000000", "lookers");
+        MockAgent agent = host.agent(Duration.ofMillis(500), LONG);
+        BlockCall block = write(agent);
+
+        assertThat(step().get()).isEqualTo("right");
+
+        assertThat(BlockCall.decode(agent.awaitHeard("opened", 1).get(0).call()).file)
+                .isEqualTo(block.file);
+        agent.awaitHeard("disconnected", 1);
+        assertThat(step().get()).isEqualTo("DataNode");
+    }
+
     /** A hung disk would stop whatever did, and a mapping would stop the whole JVM. */
     @Test
     void theHookHasNoCodeThatCouldLookAtABlocksFile() throws Exception {

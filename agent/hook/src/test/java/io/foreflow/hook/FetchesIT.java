@@ -31,6 +31,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,6 +167,31 @@ class FetchesIT extends OnHost {
         agent.close();
 
         assertThat(fetch.blocks().get(0).get(2, SECONDS)).isEqualTo(healthy.block(0, 0));
+    }
+
+    /** The server has two threads, and gives connections to them in turn. */
+    @Test
+    @ExpectedToFail(
+            value = "only the server's thread can write to the socket",
+            withExceptions = ConditionTimeoutException.class)
+    void aHeldConnectionGetsSignsOfLifeWhileItsThreadReadsAnothersBlock() throws Exception {
+        Shuffle slow = host.start(Line.SPARK_4).shuffle(0, 1, 1, 1000);
+        Shuffle healthy = host.shuffle(1, 1, 1, 1000);
+        hang(slow);
+        MockAgent agent = host.agent(Duration.ofMillis(500), Duration.ofMinutes(2));
+        Wiretap wire = host.own(new Wiretap(host.port()));
+        healthy.fetch(host.reducer(wire.port(), Map.of()), 0);
+        agent.awaitHeard("asked", 1);
+        for (int others = 1; others <= 2; others++) {
+            slow.fetch(host.reducer(), 0);
+            agent.orders()
+                    .release(agent.awaitHeard("asked", others + 1).get(others).number(0), Orders.ALL);
+        }
+
+        int beforeBytes = wire.fromServer().length();
+
+        // Each has 21 bytes.
+        await().atMost(4, SECONDS).until(() -> wire.fromServer().length() - beforeBytes == 6 * 21);
     }
 
     /** Opening a pipe that nobody writes waits as a hung disk does. */

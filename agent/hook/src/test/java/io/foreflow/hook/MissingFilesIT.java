@@ -24,15 +24,20 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file that goes while its request waits. Spark's client tries again after an {@code IOException}, and after nothing else. */
 class MissingFilesIT extends OnHost {
     /** By then a held request has been looked up, or its look-up counts as late. */
     private static final int LOOKED_UP_MILLIS = 250;
+
+    private static final Map<String, String> ONE_RETRY =
+            Map.of("spark.shuffle.io.retryWait", "1s", "spark.shuffle.io.maxRetries", "1");
 
     @ParameterizedTest
     @EnumSource
@@ -169,19 +174,15 @@ class MissingFilesIT extends OnHost {
         assertThatThrownBy(fetch::awaitEveryByte).hasMessageContaining("NoSuchFileException");
     }
 
-    /** Opening a pipe that nobody writes waits as a hung disk does. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLookUpThatWasLateAndFailedIsTriedAgainAndClosesNoConnection(boolean diskReturns) throws Exception {
-        Shuffle hung = host.start(Line.SPARK_4, Map.of("spark.shuffle.io.retryWait", diskReturns ? "20s" : "1s"))
-                .shuffle(0, 1, 1, 1000);
+        host.start(Line.SPARK_4, Map.of("spark.shuffle.io.retryWait", diskReturns ? "20s" : "1s"));
         Shuffle healthy = host.shuffle(1, 3, 1, 1000);
         Shuffle later = host.shuffle(2, 3, 1, 1000);
-        Files.delete(hung.file(0, "index"));
-        Libc.mkfifo(hung.file(0, "index").toString(), 0600);
         MockAgent agent = host.agent();
         Reducer reducer = host.reducer();
-        held(agent, () -> hung.fetch(host.reducer(), 0));
+        stopLookUps(agent);
 
         Fetch fetch = healthy.fetch(reducer, 0);
         agent.orders().release(agent.awaitHeard("asked", 4).get(3).number(0), Orders.ALL);
@@ -206,7 +207,7 @@ class MissingFilesIT extends OnHost {
     void aHeldFetchWhoseDirectoryWasDeletedLeavesItsConnectionOpen(Line line, String server, boolean executorsToo)
             throws Exception {
         Map<String, String> settings = new HashMap<>(settings(server));
-        settings.putAll(Map.of("spark.shuffle.io.retryWait", "1s", "spark.shuffle.io.maxRetries", "1"));
+        settings.putAll(ONE_RETRY);
         Shuffle shuffle = host.start(line, settings).shuffle(0, 1, 2, 1000);
         Reducer reducer = host.reducer();
         shuffle.fetch(reducer, 1).awaitEveryByte();
@@ -245,6 +246,42 @@ class MissingFilesIT extends OnHost {
         for (Fetch fetch : fetches) {
             fetch.awaitEveryByte();
         }
+    }
+
+    /** Plain Spark would have sent the block before the move. */
+    @Test
+    @ExpectedToFail(value = "no path tells such a directory from a deleted one", withExceptions = AssertionError.class)
+    void aHeldFetchWhoseDirectoryOutstaysTheServersRetriesIsNotRefused() throws Exception {
+        Shuffle shuffle = host.start(Line.SPARK_4, ONE_RETRY).shuffle(0, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        Reducer reducer = host.reducer();
+        Fetch fetch = held(agent, () -> shuffle.fetch(reducer, 0));
+
+        Files.move(shuffle.file(0, "data").getParent(), home.resolve("away"));
+        releaseAll(agent);
+
+        assertThatThrownBy(fetch::awaitEveryByte).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a late look-up cannot tell that the disk was there for the request",
+            withExceptions = AssertionError.class)
+    void norIsOneWhoseLookUpWasLateAndWhoseDiskStaysAway() throws Exception {
+        Shuffle shuffle = host.start(Line.SPARK_4, ONE_RETRY).shuffle(1, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        stopLookUps(agent);
+        Reducer reducer = host.reducer();
+
+        assertSurvivesAnOutage(held(agent, () -> shuffle.fetch(reducer, 0)), agent);
+    }
+
+    /** Opening a pipe that nobody writes waits as a hung disk does. */
+    private void stopLookUps(MockAgent agent) throws Exception {
+        Shuffle hung = host.shuffle(0, 1, 1, 1000);
+        Files.delete(hung.file(0, "index"));
+        Libc.mkfifo(hung.file(0, "index").toString(), 0600);
+        held(agent, () -> hung.fetch(host.reducer(), 0));
     }
 
     /** Returns once the fetch has been held for a while. It asks again if a busy machine has made the lease lapse. */

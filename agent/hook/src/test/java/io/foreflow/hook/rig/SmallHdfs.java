@@ -23,7 +23,7 @@ import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 /**
  * {@code SmallHdfs DIRECTORY STEP...} is a NameNode, a DataNode and their client. Each line that it reads makes it take the next step
  * on its one file, and say whether the bytes were right. A step is {@code write}, {@code range:FROM:TO}, {@code stream:FROM:TO[:PAUSE_MILLIS]}
- * or {@code crowd}, which takes most of the DataNode's threads.
+ * or {@code crowd}, which takes most of the DataNode's threads. At {@code lookers} it says who has looked at the blocks' files.
  *
  * <p>It first prints a port. Each connection to that names a file and a step, and is told how it ended.
  */
@@ -53,9 +53,17 @@ public final class SmallHdfs {
                 threads.submit(() -> answer(asking, hdfs, bytes));
             }
         });
+        FileLooks looks = new FileLooks(args[0] + "/blocks");
+        if (Arrays.asList(args).contains("lookers")) {
+            looks.begin();
+        }
         System.out.println(steps.getLocalPort());
         for (int step = 1; System.in.read() >= 0; step++) {
-            System.out.println(take(args[step].split(":", -1), hdfs, FILE, bytes) ? "right" : "wrong");
+            if (args[step].equals("lookers")) {
+                System.out.println(looks.lookers());
+            } else {
+                System.out.println(take(args[step].split(":", -1), hdfs, FILE, bytes) ? "right" : "wrong");
+            }
         }
         Runtime.getRuntime().halt(0);
     }

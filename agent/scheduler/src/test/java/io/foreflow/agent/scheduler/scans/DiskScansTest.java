@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskScansTest {
     private static final long MB = 1 << 20;
@@ -136,6 +137,14 @@ class DiskScansTest {
         Run footer = new Reader("b", FILE - 8, FILE).loaded.get(0);
         assertThat(footer.overtakes).isTrue();
         assertThat(footer.sizeBytes()).isEqualTo(64 << 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only reading its first step shows that it is cold", withExceptions = AssertionError.class)
+    void aColdLongReadTakesTheHeadOnlyInItsTurn() {
+        new Reader("a", 0, 60 * MB).miss();
+
+        assertThat(read("b", 0, 60 * MB).loaded).noneMatch(run -> run.overtakes);
     }
 
     @ParameterizedTest
