@@ -29,13 +29,13 @@ public final class Replies {
     /** AsyncHttpClient, which Tez can use, limits the time of a whole request. No sign of life gives any of that back. */
     private static final Pattern HAS_DEADLINE = Pattern.compile("(AHC|NING)/");
 
-    /** One of the two writes that the server makes for a map. */
+    /** One of the server's writes. It makes two for each map. */
     public interface Write {
         /** The connection has closed. Frees what the write holds, and tells the server that it failed. */
         void discard() throws Exception;
     }
 
-    /** The map's name and sizes. */
+    /** What needs no disk: the map's name and sizes, or a message of HTTP's. */
     public interface Header extends Write {
         void send();
     }
@@ -54,6 +54,9 @@ public final class Replies {
 
         void send(Gate.@Nullable Answer answer);
     }
+
+    /** Follows an error's report, and keeps back the maps that the server goes on writing. A reducer would take them for the lost block. */
+    private static final Write END = () -> {};
 
     private final Connection connection;
     private final Function<String, ThreadPoolExecutor> readers;
@@ -97,6 +100,7 @@ public final class Replies {
     /** A request is about to go to the server. */
     public void requested(String pathAndQuery, @Nullable String userAgent) {
         // No fetcher asks again in mid-reply, and the server would mix the two replies' writes.
+        waiting.removeIf(END::equals);
         interrupt();
         target = pathAndQuery;
         hasDeadline = userAgent != null && HAS_DEADLINE.matcher(userAgent).lookingAt();
@@ -128,8 +132,19 @@ public final class Replies {
         }
     }
 
-    /** The server is about to write something that is no part of a map. In mid-reply that is an error's report. */
-    public void interrupt() {
+    /** For a write that is no part of a map. In mid-reply that is an error's report, after which the server closes the connection. */
+    public void writtenBesideMaps(Header message) {
+        if (expectsMaps()) {
+            waiting.add(message);
+            waiting.add(END);
+            interrupt();
+        } else {
+            target = null;
+            message.send();
+        }
+    }
+
+    private void interrupt() {
         target = null;
         if (expectsMaps()) {
             try {
@@ -187,7 +202,7 @@ public final class Replies {
             if (next instanceof Body && mapsBegun >= mapsAllowed && !leftAlone) {
                 beginTrickle((Body) next);
                 return;
-            } else if (trickle != null && !trickle.stop()) {
+            } else if ((next.equals(END) && !isClosed) || (trickle != null && !trickle.stop())) {
                 return;
             }
             trickle = null;

@@ -447,6 +447,25 @@ class GateTest {
         assertThat(server.discards).isOne();
     }
 
+    @Test
+    void anErrorsReportGoesLastThoughABlockIsBeingRead() {
+        ToyShuffleHandler server = new ToyShuffleHandler(rig.book, rig, new Random(1));
+        List<Runnable> reads = new ArrayList<>();
+        server.reader = reads::add;
+        server.answer(6);
+        rig.passMillis(3010, true);
+
+        server.reportError();
+        List<?> throughReport = List.copyOf(server.written);
+        reads.get(0).run();
+        rig.passMillis(5, true);
+        server.finishAll();
+
+        assertThat(server.gone).isEqualTo(throughReport).isNotEqualTo(server.written);
+        server.close();
+        assertThat(server.gone).isEqualTo(server.written);
+    }
+
     /** The server keeps one to three maps open, and reducers hang up, beside all that goes wrong above. */
     @Test
     void everyWriteOfAReplyIsSentInOrderOrElseDiscardedOnce() {

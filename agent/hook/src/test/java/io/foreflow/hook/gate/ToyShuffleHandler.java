@@ -46,6 +46,12 @@ final class ToyShuffleHandler {
         }
     }
 
+    void reportError() {
+        Header report = new Header();
+        written.add(report);
+        replies.writtenBesideMaps(report);
+    }
+
     void finishAWrite() {
         if (!inSocket.isEmpty()) {
             inSocket.remove().run();

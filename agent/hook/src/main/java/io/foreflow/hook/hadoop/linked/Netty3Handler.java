@@ -57,13 +57,12 @@ final class Netty3Handler extends SimpleChannelHandler {
         } else if (replies.expectsMaps() && message instanceof ChunkedFile) {
             ChunkedFile file = (ChunkedFile) message;
             replies.written(new Body(context, event, file.getEndOffset() - file.getStartOffset()));
-        } else {
-            if (message instanceof HttpResponse && HttpResponseStatus.OK.equals(((HttpResponse) message).getStatus())) {
-                replies.accepted();
-            } else {
-                replies.interrupt();
-            }
+        } else if (message instanceof HttpResponse
+                && HttpResponseStatus.OK.equals(((HttpResponse) message).getStatus())) {
+            replies.accepted();
             context.sendDownstream(event);
+        } else {
+            replies.writtenBesideMaps(new Header(context, event));
         }
     }
 

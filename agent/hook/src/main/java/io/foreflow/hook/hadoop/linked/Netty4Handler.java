@@ -42,18 +42,16 @@ final class Netty4Handler extends ChannelDuplexHandler {
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         if (replies.expectsMaps() && message instanceof ByteBuf) {
-            replies.written(new Header(context, (ByteBuf) message, promise));
+            replies.written(new Header(context, message, promise));
         } else if (replies.expectsMaps() && message instanceof FileRegion) {
             replies.written(new Body(context, message, ((FileRegion) message).count(), promise));
         } else if (replies.expectsMaps() && message instanceof ChunkedInput) {
             replies.written(new Body(context, message, ((ChunkedInput<?>) message).length(), promise));
-        } else {
-            if (message instanceof HttpResponse && HttpResponseStatus.OK.equals(((HttpResponse) message).status())) {
-                replies.accepted();
-            } else {
-                replies.interrupt();
-            }
+        } else if (message instanceof HttpResponse && HttpResponseStatus.OK.equals(((HttpResponse) message).status())) {
+            replies.accepted();
             context.write(message, promise);
+        } else {
+            replies.writtenBesideMaps(new Header(context, message, promise));
         }
     }
 
@@ -65,23 +63,27 @@ final class Netty4Handler extends ChannelDuplexHandler {
 
     private static final class Header implements Replies.Header {
         private final ChannelHandlerContext context;
-        private final ByteBuf bytes;
+        private final Object message;
         private final ChannelPromise promise;
 
-        Header(ChannelHandlerContext context, ByteBuf bytes, ChannelPromise promise) {
+        Header(ChannelHandlerContext context, Object message, ChannelPromise promise) {
             this.context = context;
-            this.bytes = bytes;
+            this.message = message;
             this.promise = promise;
         }
 
         @Override
         public void send() {
-            context.write(bytes, promise);
+            context.write(message, promise);
+            // A map's header leaves with its block.
+            if (!(message instanceof ByteBuf)) {
+                context.flush();
+            }
         }
 
         @Override
         public void discard() {
-            bytes.release();
+            ReferenceCountUtil.release(message);
             promise.tryFailure(new ClosedChannelException());
         }
     }
