@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hosts with a page cache, cores and disks that seek. */
 class LinuxHostsTest {
@@ -97,6 +98,27 @@ class LinuxHostsTest {
                                 .counts()
                                 .get("disk_seeking_s")
                                 .doubleValue());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new agent takes seconds to get its disks back to speed",
+            withExceptions = AssertionError.class)
+    void killingEveryAgentCostsLittleMoreThanTheSecondForWhichTheyAreAway() {
+        String night = """
+                cluster: {racks: 1, hosts_per_rack: 2, disks_per_host: 1, linux: {memory: 800MB}}
+                jobs: [{name: a, maps: 100, reducers: 400, shuffle: 4GB, map_time: 10ms, reduce_time: 10ms}]
+                """;
+        double undisturbedSeconds = run(night, Policy.FOREFLOW).makespanS();
+
+        for (int second = 22; second <= 30; second += 4) {
+            String kills = """
+                    events:
+                      - {at: %1$ds, for: 1s, kill: rack0/host0/agent}
+                      - {at: %1$ds, for: 1s, kill: rack0/host1/agent}
+                    """.formatted(second);
+            assertThat(run(night + kills, Policy.FOREFLOW).makespanS()).isLessThan(undisturbedSeconds + 1.5);
+        }
     }
 
     @Test
