@@ -39,6 +39,7 @@ and four more 6 to 11%.
 ## What is left
 
 Two of the 4,000 nights still fail. In seed 5001863 a disk hangs for 51 s, and in 5003680 a machine is paused for 57 s. Each fault began when a fetch had already waited for some seconds, and covers the end of its minute.
+Of 4,000 fresh nights from seed 47000000000, one failed, in the same way.
 
 A paused machine can release nothing. At a hung disk, the scheduler cannot know whether the hang is about to end. To be sure of the minute it would have to send every hung disk's requests on at 59 s.
 Those stop the server's threads, and with them fetches from healthy disks, so it keeps them.

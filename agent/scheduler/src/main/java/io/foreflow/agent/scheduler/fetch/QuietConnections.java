@@ -70,7 +70,8 @@ final class QuietConnections {
         long quietNanos = connection.quietNanos(nowNanos);
         return reads.stream()
                 .filter(read -> read.stage == Read.Stage.WAITING
-                        && quietNanos >= Deadlines.quietNanos((double) read.sizeBytes / seekBytes)
+                        && (quietNanos >= Deadlines.quietNanos((double) read.sizeBytes / seekBytes)
+                                || gates.of(read.output.disk).queue.keepAlives.mayGoUnpaid(read, nowNanos))
                         && (!read.course.isBraked() || quietNanos >= Deadlines.BRAKE_NANOS))
                 .min(Comparator.<Read, Boolean>comparing(read -> isStill(read, nowNanos))
                         .thenComparingLong(read -> read.sizeBytes))

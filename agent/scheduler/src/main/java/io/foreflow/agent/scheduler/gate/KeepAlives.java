@@ -22,6 +22,8 @@ public final class KeepAlives {
     /** This much is saved up while none waits, so that a few short blocks go at once. */
     private static final long SAVINGS_NANOS = 100_000_000;
 
+    private static final long UNPAID_MAX_NANOS = 1_000_000_000;
+
     private final Backlog.Cost cost;
     private final long seekBytes;
 
@@ -38,6 +40,9 @@ public final class KeepAlives {
     private double savedNanos = SAVINGS_NANOS;
 
     private long lookedNanos;
+
+    /** When one last went unpaid. */
+    private long unpaidNanos;
 
     /** The disk can only just end every hold within a minute. */
     public boolean hasNoSlack;
@@ -95,7 +100,18 @@ public final class KeepAlives {
         }
         double neededNanos = ends.isEmpty() ? 0 : nanosFor(byEnd.first());
         savedNanos = Math.max(savedNanos, Math.min(savedNanos + earnedNanos, SAVINGS_NANOS + neededNanos));
+        if (!othersAreOverdue && !ends.isEmpty() && savedNanos < neededNanos && mayGoUnpaid(byEnd.first(), nowNanos)) {
+            savedNanos = neededNanos;
+            unpaidNanos = nowNanos;
+        }
         return ends.isEmpty() || savedNanos < neededNanos ? null : byEnd.first();
+    }
+
+    /** A long block would take half a minute to pay for. One that is here alone is let off now and then. */
+    public boolean mayGoUnpaid(Read read, long nowNanos) {
+        return nowNanos - unpaidNanos >= Deadlines.QUIET_NANOS
+                && nanosFor(read) < UNPAID_MAX_NANOS
+                && ends.size() == (ends.containsKey(read) ? 1 : 0);
     }
 
     private double nanosFor(Read read) {

@@ -29,7 +29,7 @@ class QuietConnectionsTest {
         "20, 12, 100000, 1, 6",
         "20, 12, 100000, 40, 20",
         "20, 12, 8000000, 1, 15",
-        "20, 12, 100000000, 1, 30",
+        "20, 12, 100000000, 1, 6",
         "20, 100, 100000, 1, 6",
         "20, 100, 100000000, 1, 30",
         "1000, 12, 100000, 1, 6",
@@ -51,10 +51,10 @@ class QuietConnectionsTest {
 
     @Test
     @ExpectedToFail(
-            value = "a long block waits for its turn behind a more urgent job",
+            value = "several long blocks wait for their turns behind a more urgent job",
             withExceptions = AssertionError.class)
-    void aLongBlockComesAsSoonAsAShortOne() {
-        eachKeepsBringingBlocksWhileAMoreUrgentJobFillsTheDisk(20, 12, 100 * MB, 1, 6);
+    void severalLongBlocksComeAsSoonAsOne() {
+        eachKeepsBringingBlocksWhileAMoreUrgentJobFillsTheDisk(20, 12, 50 * MB, 2, 6);
     }
 
     @Test
