@@ -1,5 +1,6 @@
 package io.foreflow.controller.switches;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
 import io.foreflow.common.Processes;
@@ -63,6 +64,10 @@ record LinuxPorts(List<String> names, Optional<String> namespace) implements Por
             throw new IOException(
                     String.join(" ", command) + ": " + (reason.isBlank() ? "it gave no answer" : reason.strip()));
         }
-        return Json.MAPPER.readTree(answer);
+        // iproute2 leaves most control characters in an alias as they are.
+        return Json.MAPPER
+                .reader()
+                .with(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+                .readTree(answer);
     }
 }

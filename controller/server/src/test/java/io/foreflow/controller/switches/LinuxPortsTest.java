@@ -15,6 +15,12 @@ class LinuxPortsTest {
     }
 
     @Test
+    void aControlCharacterInAnAliasSpoilsNoAnswer() throws IOException {
+        assertThat(LinuxPorts.jsonFrom(List.of("echo", "[\"a\033\", 7]")).get(1))
+                .hasToString("7");
+    }
+
+    @Test
     void aFailureGivesTheProgramsReason() {
         assertThatIOException()
                 .isThrownBy(() -> LinuxPorts.jsonFrom(List.of("sh", "-c", "echo no namespace >&2; exit 1")))
