@@ -70,6 +70,15 @@ class SavedTimeTest {
     }
 
     @Test
+    void whereNoDeviceCountsTheLoadsOwnWaitsDo() {
+        saved.readInOneRun(151 * MB, 151 * MB);
+        saved.endPeriod(
+                new Devices.Reading(Map.of(), List.of("/tank"), MB), 10_000_000_000L, nowNanos + 10_000_000_000L);
+
+        assertThat(saved.seconds()).isBetween(0.99, 1.0);
+    }
+
+    @Test
     void whatTheDiskDidNotReadSavesNothing() {
         saved.readInOneRun(1000 * MB, 10_000);
         passTenSeconds(0, 10, 0);
