@@ -42,6 +42,9 @@ public final class JobWatch implements AutoCloseable {
     public interface Leader {
         boolean leads();
 
+        /** Asks the quorum, since a replica that was paused or cut off believes for a moment that it still leads. */
+        boolean isConfirmed();
+
         /** Blocks until the change is durable and applied. Throws {@link CompletionException} if this replica does not lead. */
         void commit(RunLogChange change);
     }
@@ -79,7 +82,7 @@ public final class JobWatch implements AutoCloseable {
         status.get("/api/forecast", queries, query -> asLeader(() -> Reply.json(recentForecast())))
                 .slowGet("/api/jobs", queries, query -> asLeader(() -> Reply.json(foresight.learnt())))
                 .slowGet("/api/night", queries, query -> asLeader(() -> night(query.getOrDefault("back", "0"))))
-                .slowGet("/api/runs.txt", queries, query -> asLeader(() -> SavedRuns.print(foresight.runs())))
+                .slowGet("/api/runs.txt", queries, query -> asLeader(this::backup))
                 .slowAction(
                         "/api/jobs/forget",
                         query -> CompletableFuture.supplyAsync(
@@ -182,6 +185,12 @@ public final class JobWatch implements AutoCloseable {
 
     private Reply asLeader(Supplier<Reply> answer) {
         return leader.leads() ? answer.get() : Reply.text(503, "this replica does not lead");
+    }
+
+    private Reply backup() {
+        return leader.isConfirmed()
+                ? SavedRuns.print(foresight.runs())
+                : Reply.text(503, "this replica may no longer lead, so its runs may be out of date");
     }
 
     private Reply night(String back) {

@@ -102,12 +102,15 @@ public record ControllerStatus(
         if (remembered != Completeness.COMPLETE) {
             return remembered;
         }
-        boolean leads = log.status().caughtUp()
+        return isConfirmed(term, log) ? remembered : Completeness.UNCONFIRMED;
+    }
+
+    static boolean isConfirmed(long term, ReplicatedLog log) {
+        return log.status().caughtUp()
                 && log.confirmLeadership(term)
                         .handle((confirmed, failure) -> failure == null)
                         .completeOnTimeout(false, QUORUM_WAIT_MILLIS, TimeUnit.MILLISECONDS)
                         .join();
-        return leads ? remembered : Completeness.UNCONFIRMED;
     }
 
     public boolean leads() {

@@ -15,6 +15,11 @@ record RunLogWriter(Controller controller, ReplicatedLog log) implements JobWatc
     }
 
     @Override
+    public boolean isConfirmed() {
+        return ControllerStatus.isConfirmed(controller.leadership().term(), log);
+    }
+
+    @Override
     public void commit(RunLogChange change) {
         LedgerEntry entry = LedgerEntry.newBuilder()
                 .setFormat(FeatureLevel.NEWEST)

@@ -178,6 +178,11 @@ class FailingSourcesTest {
         Foresight foresight = new Foresight(new RunLog(), Nights.DAYS, List::of, () -> 0, Foresight.Learning.AT_ONCE);
         JobWatch.Leader leader = new JobWatch.Leader() {
             @Override
+            public boolean isConfirmed() {
+                return leads();
+            }
+
+            @Override
             public boolean leads() {
                 return leads;
             }

@@ -313,6 +313,18 @@ class FollowingSourcesTest {
     }
 
     /** The log begins with one run. */
+    @Test
+    void aDeposedLeaderGivesNoBackup(@TempDir Path directory) throws IOException {
+        JobWatch.Leader woken = new Leading() {
+            @Override
+            public boolean isConfirmed() {
+                return false;
+            }
+        };
+
+        assertThat(ask(woken, "/api/runs.txt", directory).code()).isEqualTo(503);
+    }
+
     private Reply ask(JobWatch.Leader leader, String uri, Path directory) throws IOException {
         if (log.snapshot().getForgettingsCount() == 0) {
             log.apply(RunLogChange.newBuilder()
@@ -370,6 +382,11 @@ class FollowingSourcesTest {
     }
 
     private class Leading implements JobWatch.Leader {
+        @Override
+        public boolean isConfirmed() {
+            return leads();
+        }
+
         @Override
         public boolean leads() {
             return true;
