@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steers a real connection, whose server's end stands for one in a hooked server. */
 class HookedMarksTest {
@@ -142,6 +143,18 @@ class HookedMarksTest {
         host.timers.passMillis(500);
 
         assertThat(takeRenewedMillis()).containsOnly(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a hook says that it runs only once a second", withExceptions = AssertionError.class)
+    void aServerThatFallsSilentIsRenewedNoMore() throws IOException {
+        steerConfirmed(1);
+        host.timers.passMillis(200);
+        takeRenewedMillis();
+
+        host.timers.passMillis(100);
+
+        assertThat(takeRenewedMillis()).noneMatch(millis -> millis > 0);
     }
 
     @ParameterizedTest
