@@ -7,7 +7,8 @@
 **Cause.** With no route, `Whereabouts` went on as if the controller were on this machine, and took loopback or any other card's address. It also took a table that gave no answer for the answer `/default-rack`.
 
 **Fix.** Only a host that knows of no other machine guesses its address. With no answer about its rack, a host stays where it is listed, and goes on asking.
+A model that tested this fix showed the same with a second card that has the default route. So a place is now claimed only once it has been found both before and after a leader's answer.
 
-**Cost.** A host whose rack is no longer named anywhere keeps it, until its address changes or it is given `/default-rack`.
+**Cost.** A true move is listed a question or two later. A host whose rack is no longer named anywhere keeps it, until its address changes or it is given `/default-rack`.
 
 **Test.** `WhereaboutsTest`.

@@ -167,7 +167,7 @@ public final class Enrolment {
                 ask(own, guide.getAsInt() < 0);
                 isTaken = hasFirstKey;
                 boolean hasMoved = whereabouts
-                        .last()
+                        .confirmed()
                         .filter(place -> !place.address().equals(addressAtStart))
                         .isPresent();
                 renamedQuestions = isRenamed() ? renamedQuestions + 1 : 0;
@@ -220,11 +220,12 @@ public final class Enrolment {
     private void ask(Certificates own, boolean unguided) throws IOException {
         String unread = replaced.equals(Optional.of(own.own())) ? newest.certificate() : "";
         Certificates shown = unread.isEmpty() ? own : renewed(own, unread);
-        Optional<Place> found = whereabouts.last();
+        Optional<Place> found = whereabouts.confirmed();
         Member listed = client.roster().numberedBy(shown.own()).orElse(Member.getDefaultInstance());
         Claim.Builder claim = claim(found.orElse(new Place(listed.getAddress(), listed.getRackName())));
         claim.addAllOtherKeys(otherKeys.prove(files.name(), listed.getOtherKeyDigestsList()));
         String given = askAsMember(shown, claim.setRemembered(found.isEmpty()).setUnguided(unguided));
+        whereabouts.leaderAnswered();
         // A leader whose clock is far behind signs certificates that have expired.
         boolean takesIt = !given.isEmpty() && (isGood(renewed(own, given)) || !isGood(shown));
         replaced = Optional.of(own.own());

@@ -34,6 +34,8 @@ final class Whereabouts {
     private final BiFunction<String, String, Optional<String>> racks;
     private final Addresses own;
     private volatile Optional<Place> last = Optional.empty();
+    private volatile Optional<Place> answeredAt = Optional.empty();
+    private volatile Optional<Place> confirmed = Optional.empty();
     private boolean hasFoundRack;
     private int looks;
 
@@ -48,9 +50,16 @@ final class Whereabouts {
         this.racks = racks;
     }
 
-    /** Safe from any thread, and it never waits. */
-    Optional<Place> last() {
-        return last;
+    /**
+     * A place that was found both before and after a leader's answer. While its own address is away, a host finds that of any other
+     * card with a route. Safe from any thread, and it never waits, like {@link #leaderAnswered}.
+     */
+    Optional<Place> confirmed() {
+        return confirmed;
+    }
+
+    void leaderAnswered() {
+        answeredAt = last;
     }
 
     /** For a host that has yet to join, and may have been renamed. */
@@ -59,8 +68,16 @@ final class Whereabouts {
         return look(name, known);
     }
 
-    /** A rack that has been found stands while the address does, since a new one restarts the agent. */
     Place look(String name, Roster known) throws IOException {
+        Optional<Place> before = answeredAt;
+        Place place = find(name, known);
+        last = Optional.of(place);
+        confirmed = before.filter(place::equals);
+        return place;
+    }
+
+    /** A rack that has been found stands while the address does, since a new one restarts the agent. */
+    private Place find(String name, Roster known) throws IOException {
         String address = settings.address().isPresent() ? settings.address().get() : findAddress(name, known);
         looks++;
         boolean isRackDue = Integer.bitCount(looks) == 1 || looks % LOOKS_PER_RACK_MAX == 0;
@@ -72,11 +89,9 @@ final class Whereabouts {
         Optional<String> rack = settings.rack().or(() -> racks.apply(name, address));
         hasFoundRack = rack.isPresent() && !rack.get().equals(HadoopRacks.DEFAULT);
         // The table or script may only be away.
-        Place place = rack.map(found -> new Place(address, found))
+        return rack.map(found -> new Place(address, found))
                 .or(() -> findListed(name, known).filter(listed -> listed.address.equals(address)))
                 .orElse(new Place(address, HadoopRacks.DEFAULT));
-        last = Optional.of(place);
-        return place;
     }
 
     private static Optional<Place> findListed(String name, Roster known) {

@@ -56,6 +56,23 @@ class WhereaboutsTest {
                 .isEqualTo(new Place("192.0.2.1", HadoopRacks.DEFAULT));
     }
 
+    @Test
+    void aPlaceThatWasFoundOnlyWhileNoLeaderAnsweredIsNeverClaimed() throws IOException {
+        Whereabouts whereabouts = under("127.1");
+        whereabouts.look("127.1", Roster.EMPTY);
+        whereabouts.look("127.1", Roster.EMPTY);
+        addresses = List.of("192.0.2.7");
+        whereabouts.leaderAnswered();
+        assertThat(whereabouts.confirmed()).isEmpty();
+
+        whereabouts.look("127.1", Roster.EMPTY);
+        assertThat(whereabouts.confirmed()).isEmpty();
+
+        whereabouts.leaderAnswered();
+        whereabouts.look("127.1", Roster.EMPTY);
+        assertThat(whereabouts.confirmed()).map(Place::address).contains("192.0.2.7");
+    }
+
     private static Roster listing(String address) {
         Member member = Member.newBuilder()
                 .setName("127.1")
