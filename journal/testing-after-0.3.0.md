@@ -80,25 +80,20 @@ None of these has been shown to be a bug, or ruled out.
 
 | Lead | Evidence |
 |---|---|
-| A relay that substituted an old frame, or an old nonce, was not left within 20 s | Seen once each |
 | A restore of 391,000 runs was unfinished after 300 s | Seen under heavy load |
 | While a KDC was paused for 40 s, a running job showed as failed, and no failing source was named | Seen |
 | Equal tenants got 800 MB against about 310, just after one's shuffle was deleted | Seen twice |
 | `ExplainIT` failed: agents counted 11.9 s of waits, and Spark 17.0 | 1 of 2 runs after the fixes. 0.3.0 passed its one run |
-| Differing topologies keep the delay before a new connection at 400 to 800 ms | Read |
 | A rack that rejoins may make the planner late | Read |
 | After a passing fault, a controller that was restarted again was not ready within 45 s | 5 of 21 times, four of them on an overloaded machine |
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
 | With 150,000 shuffles on one host, a plan took 0.8 s and there was an election | Seen once |
-| An agent that starts as `localhost` joins again under that name | Seen once |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
 | A leader handed over just after its first snapshot, on four cores | Seen once |
-| An agent that restarted with a refused key logged no cause for 35 s | Seen twice |
 | Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |
 | With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
 | With the site's certificates, a moved and renamed host did not restart to join again | Seen once |
-| Ending one connection's mark ends that of another host's connection from the same port number | Read |
 
 After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
 

@@ -499,6 +499,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A held Hadoop fetch gets no sign of life while its disk stalls](held-block-gets-no-sign-of-life.md)
 - [Hadoop's signs of life make the disk seek](signs-of-life-make-disk-seek.md)
 - [After a refused chunk, a stream's later chunks brought the wrong blocks](refused-chunk-shifts-later-blocks.md)
+- [A burst of requests made the hook's lease lapse](burst-lapses-the-hooks-lease.md)
+- [A later map's bytes went in place of a lost map's](later-maps-overtake-handlers-error.md)
 
 ### The disk scheduler
 
@@ -523,6 +525,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [On Btrfs, pauses for nobody made a shuffle slower than plain Spark](btrfs-pauses-lose-to-plain.md)
 - [A hung disk stops other disks' fetches once the hook's lease has lapsed](hung-disk-stalls-handler-at-once.md)
 - [A paused reader's request was let go to a hung disk](paused-reader-passes-hung-disk-on.md)
+- [A long block waited half a minute behind a more urgent job](long-block-waits-behind-urgent-job.md)
+- [Blocks behind a stopped one made a healthy disk seem hung](queued-blocks-make-disk-seem-hung.md)
 
 ### Finding and following fetches
 
@@ -545,6 +549,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A deleted pod's address stayed for ten minutes](deleted-pod-keeps-its-address.md)
 - [Very many executors stalled the agent](many-executors-stall-agent.md)
 - [Ten large applications left none of a shared bound](ten-applications-take-all-outputs.md)
+- [An agent that started in a quiet cluster learnt no pod's address](quiet-cluster-refuses-the-watch.md)
 
 ### Steering
 
@@ -564,6 +569,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Each short connection found a dead path for itself](short-connections-retry-dead-path.md)
 - [Taking a mark off lost the site's own DSCP](unmarking-loses-sites-dscp.md)
 - [Beside a weak link that is seldom full, paths settle late](seldom-full-link-settles-late.md)
+- [An interface's alias stopped a reporter](alias-stops-reporter.md)
+- [A paused server keeps its marks while the lease holds](paused-server-keeps-marks.md)
 
 ### Controllers and relays
 
@@ -591,6 +598,10 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Pieces of a snapshot were sent more than once](snapshot-pieces-sent-twice.md)
 - [Leaders passed office to and fro during an upgrade](upgrade-passes-office-round.md)
 - [Slow disks excused a leader that was too far from its agents](far-leader-excused-by-disks.md)
+- [A deposed leader gave a backup](deposed-leader-gives-backup.md)
+- [A differing topology kept the pause before a new connection long](differing-topology-delays-redial.md)
+- [An agent's clean stop raised an old loss again](farewell-repeats-old-loss.md)
+- [A relay that repeated an old frame or nonce was never left](repeating-relay-never-left.md)
 
 ### Joining and access
 
@@ -631,6 +642,13 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A token that was saved as UTF-16 was refused](token-saved-as-utf-16.md)
 - [An agent wrote back a key that the operator had deleted](agent-writes-back-shut-out-key.md)
 - [A newer authority passed office to a replica that reached no host](newer-authority-passes-office-round.md)
+- [A lost address or a missing rack table renumbered a host](failed-look-renumbers-host.md)
+- [A token of Helm's or of 0.3.0's could outlast its voiding](helm-token-outlasts-voiding.md)
+- [An agent that started before its machine had a name stayed `localhost`](host-stays-localhost.md)
+- [A late mount had a good key replaced by a refused one](late-mount-destroys-good-key.md)
+- [A refused agent did not log why](refused-agent-logs-no-cause.md)
+- [A shut-out machine returned under its earlier name](shut-out-host-returns-by-old-name.md)
+- [A voiding locked out a host that was away for repair](voiding-locks-out-repaired-host.md)
 
 ### Forecasts and reports
 
@@ -681,6 +699,12 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Each restart of an agent added to an ended job's fetching](retold-spells-inflate-fetching.md)
 - [On crowded cores, the live page called a healthy disk slow](crowded-cores-blame-a-disk.md)
 - [In the lab, the live page had other names than the scenario](lab-page-misnames-hosts.md)
+- [A deadline that is a duration was never at risk](forecast-omits-duration-deadline.md)
+- [`night` claimed a saving on a disk that does not seek](night-claims-saving-on-flash.md)
+- [A sequential shuffle hid one that seeks from `verdict`](sequential-shuffle-hides-seeks.md)
+- [Many short tasks counted as fetching from end to end](short-pauses-count-as-fetching.md)
+- [Another user's query was taken for a job that had failed](stranger-hides-failed-job.md)
+- [On ZFS, `night` said that nothing was saved](uncounted-disks-save-nothing.md)
 
 ### Installing and operating
 
@@ -728,3 +752,4 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`install` undid pass-through after a change of the authority](install-drops-mode-after-authority-change.md)
 - [`install` misread settings that the agent accepts](install-misreads-settings.md)
 - [An upgrade replaced links by copies](upgrade-replaces-linked-files.md)
+- [`doctor` named a command that does not run](doctors-renewal-lacks-out.md)
