@@ -321,7 +321,7 @@ public final class Watchdog {
                             its.getFit(),
                             its.getRunning(),
                             its.getCopes(),
-                            its.getAuthoritySeconds(),
+                            its.hasAuthoritySeconds() ? its.getAuthoritySeconds() : authoritySeconds,
                             BitSet.valueOf(its.getReached().toByteArray()),
                             its.getLeaderless() ? OptionalLong.empty() : OptionalLong.of(its.getSyncNanos()),
                             looks));
