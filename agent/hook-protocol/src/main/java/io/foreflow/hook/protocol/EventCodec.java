@@ -23,6 +23,7 @@ public final class EventCodec implements Events {
     private static final byte MARKED = 15;
     private static final byte DISCONNECTED = 16;
     private static final byte ALIVE = 17;
+    private static final byte PROBED = 18;
 
     private final Outbox outbox;
 
@@ -80,6 +81,9 @@ public final class EventCodec implements Events {
                 break;
             case DISCONNECTED:
                 to.disconnected(in.getLong());
+                break;
+            case PROBED:
+                to.probed();
                 break;
             case ALIVE:
                 to.alive();
@@ -183,6 +187,11 @@ public final class EventCodec implements Events {
     @Override
     public void alive() {
         outbox.add(new Fields(ALIVE));
+    }
+
+    @Override
+    public void probed() {
+        outbox.add(new Fields(PROBED));
     }
 
     private static Reason reason(int position) {

@@ -98,4 +98,7 @@ public interface Events {
 
     /** The server's process runs. It answers a renewal, about once a second. */
     default void alive() {}
+
+    /** Answers {@link Orders#probe}, whatever the server's own threads are doing. */
+    default void probed() {}
 }

@@ -9,6 +9,7 @@ public final class OrderCodec implements Orders {
     private static final byte RELEASE = 3;
     private static final byte MARK = 4;
     private static final byte DATE = 5;
+    private static final byte PROBE = 6;
 
     private final Outbox outbox;
 
@@ -31,6 +32,9 @@ public final class OrderCodec implements Orders {
             case MARK:
                 to.mark(in.getLong(), in.getInt());
                 break;
+            case PROBE:
+                to.probe();
+                break;
             case DATE:
                 to.date(in.getLong());
                 break;
@@ -47,6 +51,11 @@ public final class OrderCodec implements Orders {
     @Override
     public void date(long sentNanos) {
         outbox.add(new Fields(DATE).put(sentNanos));
+    }
+
+    @Override
+    public void probe() {
+        outbox.add(new Fields(PROBE));
     }
 
     @Override

@@ -29,6 +29,9 @@ public interface Orders {
     /** When the next renewal was sent, by the agent's monotonic clock. One that has no date runs from when it is read. */
     default void date(long sentNanos) {}
 
+    /** Asks for {@link Events#probed}. A hook of 0.3.0 does not answer. */
+    default void probe() {}
+
     /**
      * Holds last only for {@link #LEASE_MILLIS} from the latest renewal.
      *

@@ -85,6 +85,11 @@ final class Session implements Orders {
     }
 
     @Override
+    public synchronized void probe() {
+        new EventCodec(outbox).probed();
+    }
+
+    @Override
     public synchronized void release(long stream, int chunk) {
         Stream open = book.stream(stream);
         if (isWelcome() && open != null) {

@@ -118,7 +118,7 @@ final class Hook implements HookListener {
         this.shares = new Shares(hooks.heapBytes, application -> {});
         this.dataNode = hooks.tables.dataNode(orders, uid, memory);
         this.hooks = hooks;
-        this.marks = new ServerMarks(hooks.paths);
+        this.marks = new ServerMarks(hooks.paths, orders::probe);
         this.session = hooks.session;
         this.orders = orders;
         this.uid = uid;
@@ -341,6 +341,11 @@ final class Hook implements HookListener {
         if (isService) {
             hooks.services.alive(this);
         }
+    }
+
+    @Override
+    public void probed() {
+        marks.probed(hooks.timers.nanoTime());
     }
 
     @Override

@@ -4,18 +4,21 @@ import java.net.InetSocketAddress;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The time for which the kernel lets one hook's marks pass. All connections to a port share it, so a renewal costs the same however
- * many there are. It would also keep alive a mark that a paused server has failed to take off, so such a server gets none.
+ * many there are. A server gets none while it is paused, or sends with a mark that it should have taken off.
  */
 final class ServerMarks {
     /** With the last renewal's time, that is under 200 ms. */
     private static final long UNMARKING_NANOS = 50_000_000;
+
+    /** Probes go out with renewals, so the second renewal after an unanswered one is withheld. */
+    private static final long SILENCE_NANOS = 30_000_000;
 
     /** The lease's end is often where it was, but for rounding, and the kernel need then be told nothing. */
     private static final long SAME_END_NANOS = 2_000_000;
@@ -24,18 +27,44 @@ final class ServerMarks {
     /** Only those with a socket that may have a mark. */
     private final Map<Integer, Port> ports = new HashMap<>();
 
-    ServerMarks(Paths paths) {
+    private final Runnable probe;
+
+    /** Only then does its silence mean anything. */
+    private boolean hasAnswered;
+
+    private OptionalLong unansweredSinceNanos = OptionalLong.empty();
+
+    ServerMarks(Paths paths, Runnable probe) {
         this.paths = paths;
+        this.probe = probe;
+    }
+
+    /** The answer may only have been read late, so a renewal that was withheld follows at once. */
+    void probed(long nowNanos) {
+        hasAnswered = true;
+        unansweredSinceNanos = OptionalLong.empty();
+        ports.values().forEach(port -> port.renew(nowNanos));
+    }
+
+    private boolean isPaused(long nowNanos) {
+        return hasAnswered && nowNanos - unansweredSinceNanos.orElse(nowNanos) >= SILENCE_NANOS;
     }
 
     void renew(long nowNanos) {
+        if (unansweredSinceNanos.isEmpty() && (hasAnswered ? !ports.isEmpty() : paths.areMarked())) {
+            unansweredSinceNanos = OptionalLong.of(nowNanos);
+            probe.run();
+        }
         ports.values().forEach(port -> port.renew(nowNanos));
     }
 
     /** Once a port's time has run out, it gets no more until every old mark is off. */
     boolean allow(HookedSocket socket, int dscp, long nowNanos) {
         Port port = ports.computeIfAbsent(socket.server.getPort(), number -> new Port(socket.server, nowNanos));
-        boolean allowed = port.hasTime(nowNanos) && !port.unmarking.containsKey(socket) && port.name(dscp, nowNanos);
+        boolean allowed = port.hasTime(nowNanos)
+                && (port.marked.contains(socket) || !isPaused(nowNanos))
+                && !port.unmarking.containsKey(socket)
+                && port.name(dscp, nowNanos);
         if (allowed) {
             port.marked.add(socket);
         }
@@ -76,8 +105,8 @@ final class ServerMarks {
     private final class Port {
         final InetSocketAddress server;
         final Set<HookedSocket> marked = new HashSet<>();
-        /** Since when each has kept a mark against its order, the oldest first. */
-        final Map<HookedSocket, Long> unmarking = new LinkedHashMap<>();
+        /** Since when each has kept a mark against its order. */
+        final Map<HookedSocket, Long> unmarking = new HashMap<>();
         /** The kernel clears only marks that it has been told of. */
         final BitSet named = new BitSet();
 
@@ -98,16 +127,22 @@ final class ServerMarks {
         }
 
         void renew(long nowNanos) {
-            boolean obeys = unmarking.isEmpty()
-                    || nowNanos - unmarking.values().iterator().next() < UNMARKING_NANOS;
             long nextEndNanos = marksEndNanos(nowNanos);
             long gainNanos = nextEndNanos - endNanos;
-            if (hasTime(nowNanos) && (gainNanos < -SAME_END_NANOS || (obeys && gainNanos > SAME_END_NANOS))) {
+            if (hasTime(nowNanos) && (gainNanos < -SAME_END_NANOS || (gainNanos > SAME_END_NANOS && obeys(nowNanos)))) {
                 endNanos = nextEndNanos;
                 for (int dscp : named.stream().toArray()) {
                     named.set(dscp, tell(dscp, nowNanos));
                 }
             }
+        }
+
+        /** A hook of 0.3.0 unmarks on the connection's own thread, which may wait long for a disk. */
+        private boolean obeys(long nowNanos) {
+            return !isPaused(nowNanos)
+                    && unmarking.entrySet().stream()
+                            .noneMatch(late -> nowNanos - late.getValue() >= UNMARKING_NANOS
+                                    && late.getKey().isSending());
         }
 
         void end(long nowNanos) {

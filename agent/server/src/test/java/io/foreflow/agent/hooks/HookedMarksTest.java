@@ -24,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steers a real connection, whose server's end stands for one in a hooked server. */
 class HookedMarksTest {
@@ -133,11 +132,23 @@ class HookedMarksTest {
     }
 
     @Test
+    void aMarkThatStaysOnAnIdleSocketCostsTheOthersNothing() throws IOException {
+        steerConfirmed(2);
+
+        host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, Steering.HASHED, 0));
+        host.timers.passMillis(500);
+
+        assertThat(server.marks).containsExactly(ITS_MARK, ITS_MARK, 0);
+        assertThat(takeRenewedMillis()).containsOnly(60);
+    }
+
+    @Test
     void aServerThatKeepsOneMarkAgainstItsOrderIsRenewedNoMore() throws IOException {
         steerConfirmed(2);
 
         host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, Steering.HASHED, 0));
         assertThat(server.marks).containsExactly(ITS_MARK, ITS_MARK, 0);
+        fillSocket();
         host.timers.passMillis(50);
         takeRenewedMillis();
         host.timers.passMillis(500);
@@ -146,13 +157,17 @@ class HookedMarksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a hook says that it runs only once a second", withExceptions = AssertionError.class)
     void aServerThatFallsSilentIsRenewedNoMore() throws IOException {
         steerConfirmed(1);
-        host.timers.passMillis(200);
+        for (int probe = 0; probe < 20; probe++) {
+            host.timers.passMillis(20);
+            server.agent.probed();
+        }
+        assertThat(server.marks).containsExactly(ITS_MARK);
+        host.timers.passMillis(40);
         takeRenewedMillis();
 
-        host.timers.passMillis(100);
+        host.timers.passMillis(1000);
 
         assertThat(takeRenewedMillis()).noneMatch(millis -> millis > 0);
     }
@@ -190,11 +205,7 @@ class HookedMarksTest {
 
     @Test
     void theKernelSaysWhatAnotherSocketHasYetToSend() throws IOException {
-        served.configureBlocking(false);
-        long writtenBytes = 0;
-        for (int bytes = 1; bytes > 0; writtenBytes += bytes) {
-            bytes = served.write(ByteBuffer.allocate(1 << 16));
-        }
+        long writtenBytes = fillSocket();
 
         Flight flight = new TcpInfoReader()
                 .read(new SocketDiagnostics().tcpInfo(local, remote).orElseThrow(), System.nanoTime());
@@ -214,6 +225,15 @@ class HookedMarksTest {
                 server.answer(connection, 0);
             }
         }
+    }
+
+    private long fillSocket() throws IOException {
+        served.configureBlocking(false);
+        long writtenBytes = 0;
+        for (int bytes = 1; bytes > 0; writtenBytes += bytes) {
+            bytes = served.write(ByteBuffer.allocate(1 << 16));
+        }
+        return writtenBytes;
     }
 
     private List<Integer> takeRenewedMillis() throws IOException {
