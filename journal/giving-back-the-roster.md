@@ -9,7 +9,7 @@ one with an old certificate was [kept out](bugs/host-off-at-shut-out-never-rejoi
 | Give each host the number in its certificate | The numbers below it would need entries, and nobody knows their racks |
 | **The leader signs each version of the roster, and any host gives its copy back** | It mends all three |
 
-A copy is about 100 bytes a host, so 2,400 hosts must not all send theirs. A question has four counts that never fall: hosts, changes of keys, the last voiding and let-ins. The leader asks for a copy only if one exceeds its own.
+A copy is about 100 bytes a host, so 2,400 hosts must not all send theirs. A question has five counts that never fall: hosts, changes of keys, the last voiding, let-ins and revoked certificates. The leader asks for a copy only if one exceeds its own.
 The leader signs once for each change, and each answer grows by about 72 bytes. A copy over 2 MiB is not sent, and one from a leader of 0.3.0 has no signature. Those hosts join again by their certificates alone.
 
 Restored hosts are listed as retired until they ask. Listing them as serving would let an old copy hold a name against the key that has it now.

@@ -14,6 +14,7 @@ import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.receiver.Receiver;
 import io.foreflow.protocol.relay.Knock;
 import io.foreflow.protocol.relay.RelayLink;
+import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
@@ -359,7 +360,11 @@ final class ControllerConnection {
                 located.getJoinBuilder()
                         .getMachineBuilder()
                         .setAddress(own.getAddress().getHostAddress())
-                        .setHome(home);
+                        .setHome(home)
+                        .setKeyDigest(access.network()
+                                .certificates()
+                                .map(pair -> Roster.digestOf(pair.own().getPublicKey()))
+                                .orElse(ByteString.EMPTY));
             }
             return located.build();
         }

@@ -67,6 +67,9 @@ public record Roster(long version, List<Member> members, Charter charter) {
                 .setGenerations(
                         members.stream().mapToLong(Member::getGeneration).sum())
                 .setVoiding(charter.getVoiding())
+                .setRevocations(Trust.parseShared(charter.getTrust())
+                        .map(trust -> trust.shutOuts().serials().size())
+                        .orElse(0))
                 .setLetIns(charter.getBarsCount() - (int) standingBars().count())
                 .build();
     }
@@ -76,6 +79,7 @@ public record Roster(long version, List<Member> members, Charter charter) {
         Extent own = extent();
         return own.getHosts() < other.getHosts()
                 || own.getVoiding() < other.getVoiding()
+                || own.getRevocations() < other.getRevocations()
                 || own.getLetIns() < other.getLetIns()
                 || own.getGenerations() < other.getGenerations();
     }

@@ -3,6 +3,7 @@ package io.foreflow.controller.core;
 import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.Machine;
+import io.foreflow.wire.roster.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,7 @@ final class Holders {
         } else if (hasSession.test(host)) {
             return true;
         } else if (!joiner.hasMachine()
+                || hasLostKey(host, held)
                 || held.getAddress().equals(other.getAddress())
                 || held.getHome() == other.getHome()) {
             return false;
@@ -121,6 +123,14 @@ final class Holders {
                         && !held.getDeparted()
                         && !hasCardOf(held, other)
                         && ledger.bookOf(host).transfers().size() > 0);
+    }
+
+    /** Whether the roster has given the number to another key, as for a machine that was retired and replaced. */
+    private boolean hasLostKey(int host, Machine held) {
+        List<Member> members = ledger.roster().members();
+        return !held.getKeyDigest().isEmpty()
+                && host < members.size()
+                && !members.get(host).getKeyDigest().equals(held.getKeyDigest());
     }
 
     /**

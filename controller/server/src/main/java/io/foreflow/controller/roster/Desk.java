@@ -157,6 +157,8 @@ final class Desk {
         Roster lost = Roster.EMPTY.with(RosterChange.parseFrom(copy));
         if (replica.roster().isShortOf(lost.extent())) {
             recordLoss(lost.charter());
+            network.learnTrust(lost.charter().getTrust());
+            updateCharter();
             commit(rules().restore(lost));
         }
     }

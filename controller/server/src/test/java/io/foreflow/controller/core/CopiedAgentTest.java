@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.wire.Join;
+import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.Machine;
+import io.foreflow.wire.roster.Member;
+import io.foreflow.wire.roster.RosterChange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -66,6 +69,36 @@ class CopiedAgentTest {
         rig.pass(125_000);
 
         assertThat(moved.isPlacing()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, false", "second, true"})
+    void soDoesOneAtOnceIfTheRosterHasGivenTheHostAnotherKey(String listedKey, boolean takesOver) {
+        original.running = false;
+        original.peer.disconnected();
+        Rig.Agent killed = start("192.0.2.1", 1);
+        Join.Builder where = killed.where.toBuilder();
+        where.getMachineBuilder().setKeyDigest(ByteString.copyFromUtf8("first"));
+        killed.where = where.build();
+        rig.pass(500);
+        killed.announce(0, 3);
+        rig.pass(50);
+        killed.running = false;
+        RosterChange listing = RosterChange.newBuilder()
+                .setVersion(1)
+                .addMembers(Member.newBuilder().setKeyDigest(ByteString.copyFromUtf8(listedKey)))
+                .build();
+        ledger.post(LedgerEntry.newBuilder()
+                .setFormat(1)
+                .setRoster(listing.toByteString())
+                .build()
+                .toByteArray());
+        ledger.catchUp();
+
+        Rig.Agent next = start("192.0.2.2", 2);
+        rig.pass(9000);
+
+        assertThat(next.isPlacing()).isEqualTo(takesOver);
     }
 
     @Test

@@ -5,12 +5,21 @@ import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.foreflow.common.authority.Authority;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
 import io.foreflow.controller.node.JoinedCluster.Host;
+import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Bar;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.RosterAnswer;
+import io.foreflow.wire.roster.RosterQuestion;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -47,6 +56,36 @@ class LostRosterTest {
                         () -> cluster.refusalOf(Token.read(cluster.root.resolve("token.pem")), cluster.claim("b", "b")),
                         text -> text.contains("void"));
         assertThat(again.admits(lost.files.tls())).isFalse();
+    }
+
+    @Test
+    void aHostGivesBackAnOperatorsShutOutToAControllerWithAnOlderAuthorityFile() throws Exception {
+        Host witness = cluster.join("witness");
+        TlsFiles operator = TlsFiles.in(cluster.certificates, NodeId.OPERATOR.toString());
+        Certificates leaked = Certificates.read(operator);
+        String older = Files.readString(operator.authority());
+        Roster before = cluster.roster();
+        Path copy = witness.files.directory().resolve("roster");
+        Authority.existing(cluster.certificates).shutOut(NodeId.OPERATOR);
+        Authority.existing(cluster.certificates).renew(NodeId.OPERATOR, List.of());
+        Roster after =
+                patiently().until(cluster::roster, roster -> !roster.charter().equals(before.charter()));
+        patiently()
+                .until(() -> RosterAnswer.parseFrom(Files.readAllBytes(copy))
+                                .getChange()
+                                .getVersion()
+                        >= after.version());
+        witness.vanish();
+        cluster.loseLog();
+        Files.writeString(operator.authority(), older);
+
+        cluster.start("").join("witness").leased();
+
+        assertThat(cluster.refusalOf(leaked, RosterQuestion.newBuilder())).isNotEmpty();
+        assertThat(cluster.roster().isShortOf(after.extent())).isFalse();
+        assertThat(before.isShortOf(after.extent()))
+                .as("a backup that lacks only this is mended too")
+                .isTrue();
     }
 
     @Test
