@@ -330,7 +330,9 @@ public final class Enrolment {
     private void saveNewest() throws IOException {
         Runnable then = onceSaved;
         Copy copy = newest;
-        if (copy.roster().isForeignTo(entered)) {
+        // A disk that was mounted since the start may be this cluster's already.
+        if (copy.roster().isForeignTo(entered)
+                && copy.roster().isForeignTo(files.load().roster())) {
             onLeaving.run();
         }
         entered = copy.roster();

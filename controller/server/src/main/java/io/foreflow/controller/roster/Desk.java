@@ -230,9 +230,6 @@ final class Desk {
             require(
                     node.map(NodeId::role).equals(Optional.of(NodeId.Role.OPERATOR)),
                     "this takes an operator's certificate");
-            // A renamed machine's last name would otherwise pass for another machine in service.
-            commit(rules().retire(
-                            rules().alsoHeldBy(question.getOrder().getShutOut()).filter(other -> !isAsking(other))));
             commit(rules().obey(question.getOrder()));
         } else if (question.hasClaim()) {
             return enrol(question.getClaim(), asker, trusted);

@@ -347,12 +347,6 @@ record RosterRules(Roster roster, Instant now) {
                 .setRack(rack);
     }
 
-    /** The entries whose keys that host holds too. */
-    Stream<Member> alsoHeldBy(String name) {
-        return listedAs(name).stream().flatMap(holder -> roster.members().stream()
-                .filter(other -> holder.getOtherKeyDigestsList().contains(other.getKeyDigest())));
-    }
-
     private List<Member> listedAs(String name) {
         return roster.members().stream()
                 .filter(member -> member.getName().equalsIgnoreCase(name))

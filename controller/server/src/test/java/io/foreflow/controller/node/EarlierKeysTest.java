@@ -3,13 +3,18 @@ package io.foreflow.controller.node;
 import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.controller.node.JoinedCluster.Host;
+import io.foreflow.protocol.roster.Enrolment;
+import io.foreflow.protocol.roster.JoinSettings;
 import io.foreflow.wire.roster.Order;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,10 +53,7 @@ class EarlierKeysTest {
         Host host = cluster.join("state", "token: token.pem, name: a");
         patiently().until(() -> host.watch.refusal().isPresent());
 
-        Files.move(
-                Files.createSymbolicLink(cluster.root.resolve("mount"), listed.files.directory()),
-                state,
-                StandardCopyOption.ATOMIC_MOVE);
+        mount(listed, state);
 
         patiently()
                 .until(() -> !listed.certificates().key().equals(good.key())
@@ -63,6 +65,31 @@ class EarlierKeysTest {
         assertThat(listed.certificates().key()).isEqualTo(good.key());
     }
 
+    @Test
+    void aTrialsFilesBeneathALateMountEndNothingOnTheDisk() throws Exception {
+        Path state = cluster.root.resolve("state");
+        try (JoinedCluster trial = new JoinedCluster(1).start("")) {
+            Files.createSymbolicLink(state, trial.join("a").files.directory());
+        }
+        Host listed = cluster.join("a");
+        listed.vanish();
+        // So that joining has to ask the leader.
+        Files.delete(listed.files.tls().certificate());
+        JoinSettings settings = SettingsFile.read(
+                        cluster.root.resolve("join.yaml"),
+                        "{token: token.pem, name: a, address: 127.1.0.1}",
+                        JoinSettings.class)
+                .value();
+        Enrolment enrolment = new Enrolment(settings, () -> settings.filesIn(state), cluster.listens, cluster.racks);
+        AtomicBoolean hasLeft = new AtomicBoolean();
+        enrolment.beforeLeavingCluster(() -> hasLeft.set(true));
+
+        mount(listed, state);
+        enrolment.join(() -> {});
+
+        assertThat(hasLeft).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"localhost", "localhost.localdomain"})
     void aMachineThatHadNoNameYetJoinsUnderItsOwnOnceItHasOne(String placeholder) throws Exception {
@@ -72,5 +99,12 @@ class EarlierKeysTest {
 
         patiently().until(() -> host.restarts.get() > 0);
         assertThat(cluster.servingNames()).contains("worker");
+    }
+
+    private void mount(Host disk, Path state) throws IOException {
+        Files.move(
+                Files.createSymbolicLink(cluster.root.resolve("mount"), disk.files.directory()),
+                state,
+                StandardCopyOption.ATOMIC_MOVE);
     }
 }

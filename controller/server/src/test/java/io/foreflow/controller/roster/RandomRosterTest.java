@@ -177,6 +177,23 @@ class RandomRosterTest implements RosterLog {
         assertThat(discarded.isTaken()).isFalse();
     }
 
+    @Test
+    void anImagesOriginalOutlastsTheShutOutOfACopyThoughItIsRebooting(@TempDir Path site) throws IOException {
+        found(0, site);
+        Machine original = sound.get(0);
+        Member copy = RosterRules.newPlace(roster().members(), original.rack)
+                .setName("copy")
+                .setAddress(newAddress())
+                .addOtherKeyDigests(Roster.digestOf(original.key.publicKey()))
+                .build();
+        commit(term, new RosterRules(roster(), Instant.now()).change(List.of(copy), roster().charter()));
+        nowNanos += TimeUnit.MINUTES.toNanos(2);
+
+        order(Order.newBuilder().setShutOut("copy"));
+
+        assertThat(original.isTaken()).isTrue();
+    }
+
     private void found(long seed, Path site) throws IOException {
         random = new Random(seed);
         operator = Certificates.read(Authority.in(site).issue(NodeId.OPERATOR)).own();
