@@ -33,6 +33,9 @@ public final class Launches {
 
     public final long begunNanos;
 
+    /** The partitions that tasks on this host read from the files themselves. */
+    public final BitSet readHere = new BitSet();
+
     private final BitSet seen;
     private final BitSet sentEarlier;
     private final int earlierPartitions;

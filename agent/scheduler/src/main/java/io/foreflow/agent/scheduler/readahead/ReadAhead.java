@@ -16,6 +16,7 @@ import io.foreflow.agent.scheduler.inventory.LocalShuffle;
 import io.foreflow.agent.scheduler.order.Guide;
 import io.foreflow.common.model.Block;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +164,7 @@ public final class ReadAhead {
             // No request will show when such a reducer has had its blocks.
             if (readsFilesItself) {
                 claimed(shuffle);
+                shuffle.launches.readHere.set(first, end);
                 localReducers.started(shuffle, first, end, nowNanos);
             }
         }
@@ -183,8 +185,10 @@ public final class ReadAhead {
 
     private static boolean isMostlyRead(LocalShuffle shuffle) {
         Launches launches = shuffle.launches;
+        // No fetch shows what this host's own tasks have read.
+        double readHereBytes = (double) shuffle.sizeBytes * launches.readHere.cardinality() / shuffle.partitions();
         return !shuffle.isStartingOver
-                && 2 * shuffle.remainingBytes < shuffle.sizeBytes
+                && 2 * ((double) shuffle.remainingBytes - readHereBytes) < shuffle.sizeBytes
                 && (!launches.areUnderWay() || launches.front() >= READ_SHARE * shuffle.partitions());
     }
 
@@ -356,6 +360,7 @@ public final class ReadAhead {
     private void startOver(LocalShuffle shuffle) {
         localReducers.forget(shuffle);
         shuffle.repeats = 0;
+        BitSet started = (BitSet) shuffle.seen.clone();
         shuffle.hasStragglers = true;
         shuffle.sentEarlier.clear();
         shuffle.launches = new Launches(shuffle.seen, shuffle.sentEarlier, 0);
@@ -363,6 +368,9 @@ public final class ReadAhead {
         shuffle.isStartingOver = true;
         Chore walk = Chore.over(shuffle.outputs, (output, nowNanos) -> {
             inventory.unserve(output);
+            // What lingers for the last read's tasks may have left the cache since, and would cut the new runs into
+            // pieces.
+            cache.leave(output, 0, output.file.partitions(), started::get);
             cache.startOver(output, 0);
         });
         cache.chores.add(Kind.START_OVER, shuffle, shuffle, walk.then(Chore.once(nowNanos -> {

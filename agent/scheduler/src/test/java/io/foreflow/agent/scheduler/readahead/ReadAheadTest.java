@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the policies read, and in what order. */
 class ReadAheadTest {
@@ -257,6 +259,26 @@ class ReadAheadTest {
         host.memoryBytes = 100 * MB;
         List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
         host.fetchAll(outputs, 0, 200);
+        host.loaded.clear();
+
+        assertThat(host.fetchAll(outputs, 0, 200)).isGreaterThan(3900);
+        assertThat(host.loaded).hasSizeLessThan(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void soIsOneThatTasksHereHaveReadInPart(int thirdsReadHere) {
+        host.memoryBytes = 1000 * MB;
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+        Shuffle shuffle = outputs.get(0).shuffle();
+        for (int partition = 0; partition < 200; partition++) {
+            if (partition % 3 < thirdsReadHere) {
+                host.scheduler.reducerSeen(shuffle, partition, partition + 1, host.nowNanos);
+            } else {
+                host.fetchAll(outputs, partition, partition + 1);
+            }
+        }
+        host.scheduler.shuffleReadAgain(shuffle, host.nowNanos);
         host.loaded.clear();
 
         assertThat(host.fetchAll(outputs, 0, 200)).isGreaterThan(3900);
