@@ -62,6 +62,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Agents behind real relays, with mutual TLS, on loopback. */
 class RelayTest {
@@ -285,9 +286,20 @@ class RelayTest {
 
     @Test
     void anAgentKeepsItsConnectionToAControllerThatTakesSecondsOverEveryAnswer() throws IOException {
+        requireOneConnectionThoughSlow(listenAgain());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a relay gives a new trunk up too soon", withExceptions = AssertionError.class)
+    void soDoesARelay() throws IOException {
         SlowReading reading = listenAgain();
+
+        requireOneConnectionThoughSlow(reading, relayTo(controller).address());
+    }
+
+    private void requireOneConnectionThoughSlow(SlowReading reading, Address... relays) throws IOException {
         reading.delayMillis = 2500;
-        AgentClient client = agent(0, new RecordedGuidance());
+        AgentClient client = agent(0, new RecordedGuidance(), relays);
 
         patiently()
                 .until(() -> reading.connections.size() > 1
