@@ -11,7 +11,7 @@
 A controller that is behind is as slow over the TLS handshake, so an agent now waits longer on a connection whose handshake took seconds. It therefore dials once more, and then stays.
 Waiting longer whenever a new connection had not helped was tried first. Agents then came back later after a cut, and `RollCallTest` failed.
 
-It is still open behind relays, where a model that tested it counted 88 connections in 25 s, against 92 before. A relay gives up a new trunk that is slow to answer, and no fix for that has been tried. `RelayTest.soDoesARelay` is expected to fail.
+It is still open behind relays, where a model that tested it counted 88 connections in 25 s, against 92 before. From reading, an agent waits 1.5 s for its relay's trunk, and a trunk is given up after 3 s of silence. No fix for that has been tried. `RelayTest.soDoesOneBehindARelay` is expected to fail.
 
 **Cost.** A leader whose troubles take turns keeps office for up to 10 s. A connection that dies between a slow handshake and its first prompt answer is replaced after up to 9 s, and not 2. Without TLS, which only loopback allows, or when answers take over 9 s, agents still dial again.
 

@@ -290,8 +290,8 @@ class RelayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a relay gives a new trunk up too soon", withExceptions = AssertionError.class)
-    void soDoesARelay() throws IOException {
+    @ExpectedToFail(value = "an agent waits only 1.5 s for a new trunk", withExceptions = AssertionError.class)
+    void soDoesOneBehindARelay() throws IOException {
         SlowReading reading = listenAgain();
 
         requireOneConnectionThoughSlow(reading, relayTo(controller).address());
