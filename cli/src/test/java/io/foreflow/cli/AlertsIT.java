@@ -40,7 +40,7 @@ class AlertsIT {
     void eachAlertFiresDuringItsFaultAndClearsAfterIt() throws Exception {
         Optional<Path> program = Programs.find("prometheus");
         assumeTrue(program.isPresent(), "needs Prometheus");
-        try (InstalledCluster cluster = new InstalledCluster()) {
+        try (InstalledCluster cluster = InstalledCluster.withPacedReadAhead()) {
             Process server = start(program.orElseThrow(), cluster);
             try {
                 await().atMost(PATIENCE)
@@ -51,6 +51,8 @@ class AlertsIT {
                                 == InstalledCluster.NODES.size());
                 awaitFiring();
 
+                // An agent that is short of cores holds nothing.
+                cluster.lowerSparksPriority();
                 cluster.setDiskRate(1, 0);
                 FutureTask<InstalledCluster.Ended> application =
                         new FutureTask<>(() -> cluster.run(1, 200_000_000, "spark.network.timeout=600s"));

@@ -75,9 +75,15 @@ final class InstalledCluster implements AutoCloseable {
     private final SparkInstallation spark;
     private final Path submit;
     private final StatusClient client;
+    private final boolean pacesReadAhead;
     private int applications;
 
     InstalledCluster() throws IOException {
+        this(false);
+    }
+
+    private InstalledCluster(boolean pacesReadAhead) throws IOException {
+        this.pacesReadAhead = pacesReadAhead;
         Scenario scenario = Scenario.read(lab.scenario("""
                 cluster: {racks: 2, hosts_per_rack: 1, spines: 1, disks_per_host: 1, reduce_slots: 2}
                 jobs: [{name: unused, maps: 1, reducers: 1, shuffle: 1MB}]
@@ -108,6 +114,24 @@ final class InstalledCluster implements AutoCloseable {
         client = new StatusClient(Network.asOperator(Optional.of(certificates)));
         spark.awaitReady();
         awaitLeases(AGENTS.size());
+    }
+
+    /** Its agents read ahead from the emulated disks too. Otherwise a disk's rate applies only to what servers send. */
+    static InstalledCluster withPacedReadAhead() throws IOException {
+        return new InstalledCluster(true);
+    }
+
+    /** Executors that start from now on leave no agent short of cores. They inherit the priority of their worker's threads. */
+    void lowerSparksPriority() throws IOException {
+        for (Child worker : spark.hosts()) {
+            List<String> command = new ArrayList<>(List.of("renice", "-n", "10", "-p"));
+            try (Stream<Path> threads =
+                    Files.list(Path.of("/proc/" + worker.process().pid() + "/task"))) {
+                threads.forEach(thread -> command.add(thread.getFileName().toString()));
+            }
+            // It fails for a thread that has ended meanwhile, and goes on to the rest.
+            Processes.awaitEnd(new ProcessBuilder(command).start());
+        }
     }
 
     /** At 0 it stalls. */
@@ -276,8 +300,12 @@ final class InstalledCluster implements AutoCloseable {
 
     private EmulatedDisks startDisk(int host) {
         DiskModel model = new DiskModel(DISK_RATE, 1, DISK_RATE, Duration.ZERO);
-        DiskConfig config =
-                new DiskConfig(layout.disks(host), model, layout.diskReads(host), sandbox.address(), new Size(0));
+        DiskConfig config = new DiskConfig(
+                layout.disks(host),
+                model,
+                layout.diskReads(host),
+                address(AGENTS.get(host), "cache"),
+                Size.parse("1GB"));
         return new EmulatedDisks(config, host, Optional.of(conditions), History.NONE, (reader, sizeBytes) -> {});
     }
 
@@ -293,7 +321,9 @@ final class InstalledCluster implements AutoCloseable {
                     "replica",
                     Map.of("id", CONTROLLERS.indexOf(node), "peers", controllers("peer"), "directory", state));
         } else {
-
+            if (pacesReadAhead) {
+                settings.put("cache", address(node, "cache"));
+            }
             settings.putAll(Map.of(
                     "host", host,
                     "state", state,

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An upgrade under load: real Spark with its default retries, and every agent and controller restarted in turn. */
 @Tag("long")
+@Tag("timed")
 class RollingRestartIT {
     private static final int HOSTS = 3;
     private static final int CONTROLLERS = 3;

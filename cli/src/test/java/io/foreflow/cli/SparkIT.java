@@ -83,6 +83,7 @@ class SparkIT {
 
     @Test
     @Tag("long")
+    @Tag("timed")
     void rerunsNoMapWhenAgentsALeaderAndASpineFail() throws IOException {
         JsonNode run = lab.demo(FrameworkLab.shipped("spark-faults.yaml"), "foreflow");
         assertNothingRefetched(run);
