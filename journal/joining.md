@@ -57,7 +57,7 @@ The count of I/O shards was at first fixed at a start, so a cluster that grew to
 
 All are from a machine of 32 cores that other work kept at a load of 30 to 140.
 
-`ChurnTest` plays 110 hosts in one process, with the real code for joining and sessions, and synthetic transfers and reducers. A hundred join and 33 vanish. In three runs, no other host had a lapse or a second session.
+`ChurnIT` plays 110 hosts in one process, with the real code for joining and sessions, and synthetic transfers and reducers. A hundred join and 33 vanish. In three runs, no other host had a lapse or a second session.
 
 [The same with real agents](../experiments/joining/README.md), and no jobs:
 

@@ -47,6 +47,13 @@
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Leases need the collector and the compilers that a controller ships with. -->
+          <argLine>-Xmx2g -XX:+UseZGC</argLine>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ChurnTest`, beside that `dd`. It still needs cores of its own, and so is tagged `timed`.
+**Test.** `ChurnIT`, beside that `dd`. It still needs cores of its own, and so is tagged `timed`.

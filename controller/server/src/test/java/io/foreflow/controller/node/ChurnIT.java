@@ -22,8 +22,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 
+/** It is an IT so that it gets a JVM of its own. See the options in pom.xml. */
 @Tag("timed")
-class ChurnTest {
+class ChurnIT {
     private static final int FIRST_HOSTS = 10;
     private static final int NEW_HOSTS = 100;
 
