@@ -8,6 +8,9 @@ Other models then tested the first fixes, at commit 22f61117. They made nine mor
 Three more models tested commit 6c90e239: one kept [a record of clients' requests](#the-record-of-clients-requests), one followed the manual, and one gave the core passing faults. They made 3, 7 and 12 finds. One of those failed a real job.
 Five others tested the fixes that followed, and made 25 finds, nearly all of which those fixes had caused. One gave [wrong bytes to a client with its retries off](bugs/refused-chunk-shifts-later-blocks.md).
 
+Three more tested commit e1582b48: one kept a second record, one tested the core, and one the operator's tools and their answers. They made 2, 9 and 7 finds, and four of their leads proved true.
+The worst gave [other maps' bytes to a Hadoop reducer](bugs/later-maps-overtake-handlers-error.md), as 0.3.0 does.
+
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
 | Find | Entry |
@@ -34,6 +37,10 @@ Five others tested the fixes that followed, and made 25 finds, nearly all of whi
 | Differing topologies | Both ends logged it, and only the wrong entries were refused |
 | 39 rounds of 400,000 transfers and two faults, with relays, agents and controllers of 0.3.0 and 6c90e239 mixed | Each ended with the exact count |
 | Ten times five of an agent's limits, with the shipped heap | At most 272 MB was live, and no bystander's fetch failed |
+| Six joined hosts under 140 faults, with 63 terms and a ledger that was often full | By the nodes' histories, none of 3.3 million acknowledged transfers was lost. Destinations were not checked |
+| A rolling upgrade from 0.3.0, a step back, a second upgrade and a lost log, with shut-outs, voidings and both releases' tokens | 28 of 28 checks |
+| A silent relay, and a leader that woke | Four relays were left within 552 ms. Eight leaders were neither ready nor `complete` |
+| A reporter's port down, gone and back, its pause, and eight failovers | Right |
 
 ### The connectors
 
@@ -61,13 +68,23 @@ Each was run once.
 - From the archive, word for word, with a stand-in for systemd: installing, tables, backup and restore, replacing and adding replicas, a change of authority, and removal.
 - An upgrade from 0.3.0 and back under a Spark job, with all 88 of its answers right.
 - Directories of 32c34be. A lone replica's needs the `replica recover` that it names.
-- Nine of `doctor`'s fixes, as printed.
+- Twelve of `doctor`'s fixes, as printed.
+- `install` beside a real NodeManager and DataNode, and an upgrade from 0.3.0 and back under MapReduce jobs.
+- `explain`'s bytes, against Hadoop's counters for six jobs and Spark's for five.
+- Snapshots that 32c34be and 9b87c53a wrote, by their counts of 800,000 transfers.
+- `up` with Hadoop, a priority both ways round, and two equal tenants, which ended within 5%.
+- The range of the time saved on a spindle: 17 to 270 s, for 32 s measured.
+- 94 ways of saving an event log, `yarn-site.xml` and `controller.yaml`.
 
 ### The record of clients' requests
 
 At 6c90e239, two joined hosts under three controllers each had Spark's service, a ShuffleHandler and a DataNode. The clients were Spark's, Tez's and HDFS's own classes, with Spark's and HDFS's retries off.
 Four runs had 6,649 requests for 24 GB, and 109 kills, pauses, cuts, hung disks and wiped replicas. The tester's own checker, which noticed five planted errors, found no wrong byte, failed fetch, lost transfer or stale epoch.
 Another 656 requests were refused inside Tez's client, by a mistake of the harness. The record had no marks, TLS, disk errors or killed servers.
+
+At e1582b48, six runs had 26,211 requests, 184,005 blocks and 135 faults of 23 kinds. They covered Spark 3.5 and 4, the ShuffleHandlers of 2.10, 3.3 and 3.5, a DataNode and encryption. Five had marks, one had joined hosts, and two had a twin without Foreflow.
+That tester's checker noticed 24 of 24 planted errors, and covers 21 promises, mostly in part. Apart from its two finds, every request ended, and none failed without a fault of its own server, link or disk.
+34 new leaders had every transfer that was due, and no client waited over 5 s at idle disks. It excuses wrong blocks behind a server's own error, which the plain twins had too, and marks that a client's reset echoes.
 
 ## Corrupt blocks
 
@@ -83,13 +100,16 @@ None of these has been shown to be a bug, or ruled out.
 | A restore of 391,000 runs was unfinished after 300 s | Seen under heavy load |
 | While a KDC was paused for 40 s, a running job showed as failed, and no failing source was named | Seen |
 | Equal tenants got 800 MB against about 310, just after one's shuffle was deleted | Seen twice |
-| `ExplainIT` failed: agents counted 11.9 s of waits, and Spark 17.0 | 1 of 2 runs after the fixes. 0.3.0 passed its one run |
+| `ExplainIT` failed: agents counted 11.9 s of waits, and Spark 17.0 | 1 of 3 runs after the fixes. 0.3.0 passed its one run |
 | A rack that rejoins may make the planner late | Read |
 | After a passing fault, a controller that was restarted again was not ready within 45 s | 5 of 21 times, four of them on an overloaded machine |
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
 | With 150,000 shuffles on one host, a plan took 0.8 s and there was an election | Seen once |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
+| An image's `bookmark` from before a loss may raise that alert again for each new host | Read |
+| With only a DataNode's hook connected, `doctor` advised changing the shuffle service's user. It also printed one warning of expiry eight times | Seen once |
+| Beside Spark clients that got nearly three times as much, HDFS clients got a quarter less than without Foreflow | Seen once |
 | A leader handed over just after its first snapshot, on four cores | Seen once |
 | Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |
 | With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
@@ -101,9 +121,9 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 
 | Part | Not tried |
 |---|---|
-| The core | The limits of 8 and 48 MiB, exceptions in the planner, faults of reporters, and memory at 2,400 hosts |
+| The core | The limits of 8 and 48 MiB, exceptions in the planner, restoring large snapshots, and memory at 2,400 hosts |
 | The connectors | Kerberos, and Log4j 1 |
-| The operator's tools | The snapshots of 32c34be and 9b87c53a, mixed releases of reporters, `install` beside a real NodeManager, `doctor`'s fixes for marks, expiry and Hadoop's timeouts, `up` with Hadoop, and Kubernetes with jobs |
+| The operator's tools | Mixed releases of reporters, `doctor`'s fixes for switches, `explain`'s times against MapReduce's own, and Kubernetes with jobs |
 | The fixes | No record of clients' requests has been checked since 6c90e239, and no second model has tested the fixes after 6bbe1522. Silent relays, a full ledger, a woken leader, overload and the new limits on memory were tested only by their authors. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:
