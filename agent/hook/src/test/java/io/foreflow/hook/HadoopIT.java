@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.hook.protocol.Events.Reason;
 import io.foreflow.hook.protocol.Orders;
@@ -174,19 +173,24 @@ class HadoopIT extends OnHost {
         assertThat(agent.heard("passed")).noneMatch(passed -> passed.fields().get(2) == Reason.LIMIT);
     }
 
-    /** Netty 3's server has sent the lost map's header, and goes on to the next map whenever a block has gone. */
+    /** Netty 3's server has sent the lost map's header, and goes on to the next map whenever a block has gone. A later one refuses the whole request. */
     @Test
     void noLaterMapStandsInForOneWhoseFileIsLost() throws Exception {
-        assumeTrue(line == HadoopLine.HADOOP_3_3, "a later server refuses the whole request");
         MapOutputs outputs = host.start(line, encrypted).mapOutputs(6, 1000);
         host.fetcher().ask(outputs).expect(outputs);
         Files.delete(outputs.dataFile(2));
         host.agent(Duration.ofSeconds(4), Duration.ofSeconds(1));
 
-        Fetcher fetcher = host.fetcher().ask(outputs);
+        Fetcher fetcher = host.fetcher();
+        fetcher.send(outputs);
 
-        fetcher.expect(outputs, 0, 2);
-        assertThat(fetcher.in.readAllBytes().length).isLessThan(outputs.segment(2).length);
+        if (line == HadoopLine.HADOOP_3_3) {
+            assertThat(fetcher.head()).startsWith("HTTP/1.1 200");
+            fetcher.expect(outputs, 0, 2);
+            assertThat(fetcher.in.readAllBytes().length).isLessThan(outputs.segment(2).length);
+        } else {
+            assertThat(fetcher.head()).startsWith("HTTP/1.1 500");
+        }
     }
 
     /** On Netty 3 the server then writes an error's report behind the maps that it has begun. */
