@@ -107,6 +107,7 @@ None of these has been shown to be a bug, or ruled out.
 | With 150,000 shuffles on one host, a plan took 0.8 s and there was an election | Seen once |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
+| Not all of thousands of slow readers count as marked: 1,897 of 2,003, and 3,501 of 6,000 | Seen twice |
 | An image's `bookmark` from before a loss may raise that alert again for each new host | Read |
 | With only a DataNode's hook connected, `doctor` advised changing the shuffle service's user. It also printed one warning of expiry eight times | Seen once |
 | Beside Spark clients that got nearly three times as much, HDFS clients got a quarter less than without Foreflow | Seen once |

@@ -527,6 +527,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A paused reader's request was let go to a hung disk](paused-reader-passes-hung-disk-on.md)
 - [A long block waited half a minute behind a more urgent job](long-block-waits-behind-urgent-job.md)
 - [Blocks behind a stopped one made a healthy disk seem hung](queued-blocks-make-disk-seem-hung.md)
+- [A shuffle's second read was slower than with Foreflow off](second-read-slower-than-plain.md)
 
 ### Finding and following fetches
 
@@ -571,6 +572,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Beside a weak link that is seldom full, paths settle late](seldom-full-link-settles-late.md)
 - [An interface's alias stopped a reporter](alias-stops-reporter.md)
 - [A paused server keeps its marks while the lease holds](paused-server-keeps-marks.md)
+- [One waiting thread unmarked a whole server that had the hook of 0.3.0](old-hook-unmarks-whole-server.md)
 
 ### Controllers and relays
 
@@ -649,6 +651,9 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A refused agent did not log why](refused-agent-logs-no-cause.md)
 - [A shut-out machine returned under its earlier name](shut-out-host-returns-by-old-name.md)
 - [A voiding locked out a host that was away for repair](voiding-locks-out-repaired-host.md)
+- [A reinstalled controller admitted an operator's leaked key](reinstalled-controller-admits-leaked-operator.md)
+- [A replaced machine was taken for a copy](replaced-machine-taken-for-copy.md)
+- [A late mount over a trial's files ended the present cluster's mode](late-mount-drops-mode.md)
 
 ### Forecasts and reports
 
@@ -753,3 +758,6 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`install` misread settings that the agent accepts](install-misreads-settings.md)
 - [An upgrade replaced links by copies](upgrade-replaces-linked-files.md)
 - [`doctor` named a command that does not run](doctors-renewal-lacks-out.md)
+- [`AlertsIT` stalled a disk for its server, but not for its agent](alerts-test-stalls-half-a-disk.md)
+- [`./test` failed on two cores, because leases lapsed in the churn test](churn-test-fails-on-two-cores.md)
+- [`RollingRestartIT` failed on an overloaded machine](restarts-strike-before-the-shuffle.md)
