@@ -8,6 +8,7 @@ import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,14 +84,27 @@ public final class Foresight {
      * with no runs, so that jobs are missed while no source answers.
      */
     public Optional<RunLogChange> newsIn(List<JobRun> listed) {
-        return listings.newsIn(listed.stream().map(this::underKeptId).toList(), wallMillis.getAsLong());
+        // Several namespaces may claim an id that the log has yet to hear of.
+        Map<String, String> firstClaims = new HashMap<>();
+        listed.stream()
+                .filter(Foresight::isInPods)
+                .sorted(RunLog.BY_START)
+                .forEachOrdered(run -> firstClaims.putIfAbsent(log.idOf(run.getId()), run.getId()));
+        return listings.newsIn(
+                listed.stream().map(run -> underKeptId(run, firstClaims)).toList(), wallMillis.getAsLong());
     }
 
-    private JobRun underKeptId(JobRun run) {
+    private static boolean isInPods(JobRun run) {
         return PodApplication.parse(run.getId())
                 .filter(pod -> pod.namespace().equals(run.getUser()))
-                .map(pod -> run.toBuilder().setId(log.idOf(run.getId())).build())
-                .orElse(run);
+                .isPresent();
+    }
+
+    private JobRun underKeptId(JobRun run, Map<String, String> firstClaims) {
+        String id = log.idOf(run.getId());
+        return run.getId().equals(firstClaims.get(id))
+                ? run.toBuilder().setId(id).build()
+                : run;
     }
 
     private ShuffleProgress underKeptId(ShuffleProgress shuffle) {

@@ -53,6 +53,22 @@ class JobsInPodsTest {
         assertThat(foresight.nameOf("spark-1@others")).isEqualTo("etl of others");
     }
 
+    @Test
+    void twoDriversThatAreFirstListedTogetherAreTwoRuns() {
+        for (long endMillis : new long[] {0, 0, 8000}) {
+            List<JobRun> both = List.of(
+                    driverIn("others")
+                            .setStartMillis(2000)
+                            .setEndMillis(endMillis)
+                            .build(),
+                    driverIn("jobs").setEndMillis(endMillis).build());
+            foresight.newsIn(both).ifPresent(log::apply);
+        }
+
+        assertThat(log.runs()).map(JobRun::getId).containsExactly("spark-1", "spark-1@others");
+        assertThat(log.running()).isEmpty();
+    }
+
     private void listDriverIn(String namespace) {
         foresight.newsIn(List.of(driverIn(namespace).build())).ifPresent(log::apply);
     }
