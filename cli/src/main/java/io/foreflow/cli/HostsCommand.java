@@ -1,6 +1,7 @@
 package io.foreflow.cli;
 
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.protocol.roster.Roster;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -81,7 +83,11 @@ final class HostsCommand implements Callable<Integer> {
         }
         Voidings voidings = new Voidings(certificates);
         Order order = change.order.setVoidingMin(voidings.nextAt(Instant.now())).build();
-        Roster roster = RosterClient.askAsOperator(settings.value().controllers(), certificates, order);
+        List<Address> controllers = settings.value().controllers();
+        Roster before = order.hasShutOut()
+                ? RosterClient.askAsOperator(controllers, certificates, Order.getDefaultInstance())
+                : Roster.EMPTY;
+        Roster roster = RosterClient.askAsOperator(controllers, certificates, order);
         List<Member> members = roster.members();
         int width = members.stream()
                 .mapToInt(member -> member.getName().length())
@@ -113,16 +119,31 @@ final class HostsCommand implements Callable<Integer> {
             System.out.println(
                     "\nThese are retired too, and their numbers have gone to others: " + String.join(", ", numberless));
         }
+        reportOtherKeys(order.getShutOut(), before, roster);
         if (order.hasShutOut() || order.hasVoidTokens()) {
             voidings.hear(roster.charter().getVoiding());
             System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");
         }
-        if (unlisted.contains(order.getShutOut())) {
+        if (unlisted.contains(order.getShutOut())
+                && before.numberless().map(Member::getName).noneMatch(order.getShutOut()::equalsIgnoreCase)) {
             System.err.println(
                     "foreflow: no host named " + order.getShutOut()
                             + " is listed. The name is shut out all the same, so if it is mistyped, run this again with the right one");
             return 1;
         }
         return 0;
+    }
+
+    private static void reportOtherKeys(String shutOut, Roster before, Roster after) {
+        List<String> others = Stream.concat(before.members().stream(), before.numberless())
+                .filter(member -> after.barsKey(member.getKeyDigest()) && !before.barsKey(member.getKeyDigest()))
+                .map(Member::getName)
+                .filter(name -> !name.equalsIgnoreCase(shutOut))
+                .distinct()
+                .toList();
+        if (!others.isEmpty()) {
+            System.out.println("\nThe keys of these hosts are refused too, since " + shutOut + " held them: "
+                    + String.join(", ", others));
+        }
     }
 }

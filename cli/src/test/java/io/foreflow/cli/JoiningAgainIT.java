@@ -31,7 +31,7 @@ import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An agent's process has joined a cluster of one controller, and then meets other controllers or another authority. */
 class JoiningAgainIT {
@@ -77,10 +77,15 @@ class JoiningAgainIT {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aModeEndsWithTheClusterThatItWasSetIn(boolean losesCertificate) throws IOException {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void aModeEndsWithTheClusterThatItWasSetIn(boolean losesCertificate, boolean hasNoRoster) throws IOException {
         host.setPassThrough();
+        patiently().until(() -> Files.exists(host.directory.resolve("state/accepted-trust.json")));
         host.agent.kill();
+        if (hasNoRoster) {
+            // As in a cluster with a topology file.
+            Files.delete(host.directory.resolve("state/roster"));
+        }
         if (losesCertificate) {
             Files.delete(host.directory.resolve("state/host-old.pem"));
         }
@@ -136,6 +141,29 @@ class JoiningAgainIT {
         host.agent.restart();
 
         patiently().until(host.agent::readPresentLog, log -> log.contains("old is shut out"));
+    }
+
+    @Test
+    void aShutOutNamesTheOtherHostsWhoseKeysItEnds() throws IOException {
+        host.agent.kill();
+        Path image = Files.createDirectories(sandbox.directory("copy").resolve("state"));
+        Files.copy(host.directory.resolve("state/host-old.key"), image.resolve("host-old.key"));
+        Host copy = new Host("copy", 2, "localhost");
+        patiently().until(copy::mode, any -> true);
+        RosterClient.askAsOperator(
+                listens.subList(0, 1), site, Order.newBuilder().setRetire("old").build());
+
+        assertThat(new FrameworkLab(sandbox.directory("commands"), "spark")
+                        .foreflow(
+                                "hosts",
+                                "--shut-out",
+                                "copy",
+                                "--config",
+                                copy.directory.resolve("agent.yaml"),
+                                "--certs",
+                                site)
+                        .output())
+                .contains("The keys of these hosts are refused too, since copy held them: old\n");
     }
 
     private void foundAuthority() throws IOException {

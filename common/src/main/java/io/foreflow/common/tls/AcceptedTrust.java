@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 final class AcceptedTrust {
     private static final Logger LOG = LoggerFactory.getLogger(AcceptedTrust.class);
 
-    private static final String NAME = "accepted-trust.json";
+    static final String NAME = "accepted-trust.json";
 
     /** Two seconds' worth, in which a tool that is at work on the folder can finish. */
     static final int LACKING_SAVES_MAX = 8;

@@ -1,6 +1,7 @@
 package io.foreflow.common.tls;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -21,6 +22,15 @@ public record Trust(List<X509Certificate> authorities, ShutOuts shutOuts) {
     public static Optional<Trust> parseShared(String text) {
         return AcceptedTrust.parse(text)
                 .map(memory -> new Trust(memory.trusted(), memory.shutOuts().addTo(Set.of(), memory.trusted())));
+    }
+
+    /** Whom the node with this directory last trusted, for {@link #parseShared}. Empty if there is no record to read. */
+    public static String recordIn(Path directory) {
+        try {
+            return Files.readString(directory.resolve(AcceptedTrust.NAME));
+        } catch (IOException e) {
+            return "";
+        }
     }
 
     /** Whether both are one cluster's, however many changes of the authority lie between them. */

@@ -105,7 +105,7 @@ public final class Enrolment {
         this.files = presentFiles.get();
         this.saved = files.load();
         this.newest = saved;
-        this.entered = saved.roster();
+        this.entered = files.lastCluster();
         this.followed = saved.roster();
         this.client = new RosterClient(controllers, followed, saved.term(), saved.seal());
     }
@@ -208,7 +208,7 @@ public final class Enrolment {
     private void enrol() throws IOException {
         Claim.Builder claim = claim(whereabouts.lookAfresh(files.name(), client.roster()))
                 .setUnguided(true)
-                .addAllOtherKeys(files.otherKeys().prove(files.name(), List.of()));
+                .addAllOtherKeys(files.otherKeys().prove(files.name(), List.of(), client.roster()));
         String certificate = files.findNumber().isPresent()
                 ? askAsMember(Certificates.read(files.tls()), claim)
                 : askAsNewcomer(claim, files.key(), "");
@@ -223,7 +223,7 @@ public final class Enrolment {
         Optional<Place> found = whereabouts.confirmed();
         Member listed = client.roster().numberedBy(shown.own()).orElse(Member.getDefaultInstance());
         Claim.Builder claim = claim(found.orElse(new Place(listed.getAddress(), listed.getRackName())));
-        claim.addAllOtherKeys(otherKeys.prove(files.name(), listed.getOtherKeyDigestsList()));
+        claim.addAllOtherKeys(otherKeys.prove(files.name(), listed.getOtherKeyDigestsList(), client.roster()));
         String given = askAsMember(shown, claim.setRemembered(found.isEmpty()).setUnguided(unguided));
         whereabouts.leaderAnswered();
         // A leader whose clock is far behind signs certificates that have expired.
@@ -331,8 +331,7 @@ public final class Enrolment {
         Runnable then = onceSaved;
         Copy copy = newest;
         // A disk that was mounted since the start may be this cluster's already.
-        if (copy.roster().isForeignTo(entered)
-                && copy.roster().isForeignTo(files.load().roster())) {
+        if (copy.roster().isForeignTo(entered) && copy.roster().isForeignTo(files.lastCluster())) {
             onLeaving.run();
         }
         entered = copy.roster();

@@ -9,6 +9,8 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.common.tls.Trust;
+import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
 import java.io.IOException;
@@ -83,6 +85,17 @@ public record JoinedFiles(Path directory, String name) {
         } catch (IOException e) {
             return Copy.NONE;
         }
+    }
+
+    /** The copy's roster. A host that was in a topology file has none, and so gets one with only whom it trusted. */
+    Roster lastCluster() {
+        Roster copy = load().roster();
+        return copy.version() > 0
+                ? copy
+                : new Roster(
+                        0,
+                        List.of(),
+                        Charter.newBuilder().setTrust(Trust.recordIn(directory)).build());
     }
 
     NodeKey key() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.OtherKey;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,10 +33,16 @@ public record OtherKeys(List<NodeKey> keys) {
                 .toList();
     }
 
-    /** Proves those that the host's entry lacks, and has room for. */
-    List<OtherKey> prove(String name, List<ByteString> listed) {
+    /**
+     * Proves those that the host's entry lacks, and has room for. A host whose copy of the roster has a shut-out has served since
+     * then, so it leaves out that key, which would mark it as the machine that was lost.
+     */
+    List<OtherKey> prove(String name, List<ByteString> listed, Roster copy) {
         return keys.stream()
                 .filter(key -> !listed.contains(Roster.digestOf(key.publicKey())))
+                .filter(key -> copy.holderOf(key.publicKey())
+                        .filter(holder -> holder.getState() == Member.State.SHUT_OUT)
+                        .isEmpty())
                 .limit(Math.max(0, LISTED_MAX - listed.size()))
                 .map(key -> OtherKey.newBuilder()
                         .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))

@@ -25,11 +25,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -230,7 +232,8 @@ final class Desk {
             require(
                     node.map(NodeId::role).equals(Optional.of(NodeId.Role.OPERATOR)),
                     "this takes an operator's certificate");
-            commit(rules().obey(question.getOrder()));
+            commit(rules().obey(
+                            question.getOrder(), heardAfter(question.getOrder().getShutOut())));
         } else if (question.hasClaim()) {
             return enrol(question.getClaim(), asker, trusted);
         }
@@ -249,6 +252,7 @@ final class Desk {
         Optional<Member> listed = roster.numberedBy(asker)
                 .filter(own -> roster.objectionTo(asker).isEmpty())
                 .or(() -> roster.holderOf(RosterRules.keyOf(claim, asker)));
+        listed.ifPresent(own -> commit(rules().recogniseEarlierName(claim, own)));
         Optional<Member> contested =
                 listed.filter(own -> claim.getUnguided() && own.getState() == Member.State.SERVING);
         boolean isRival = contested
@@ -269,6 +273,18 @@ final class Desk {
                 .setRivalry(
                         listed.map(own -> rivals.describe(own, latelyNanos())).orElse(""))
                 .build();
+    }
+
+    private Set<String> heardAfter(String name) {
+        long lastNanos = heardNanosByName.entrySet().stream()
+                .filter(heard -> heard.getKey().equalsIgnoreCase(name))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return heardNanosByName.entrySet().stream()
+                .filter(heard -> heard.getValue() > lastNanos)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     private boolean isAsking(Member host) {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -104,7 +105,8 @@ record RosterRules(Roster roster, Instant now) {
         return change;
     }
 
-    RosterChange obey(Order order) {
+    /** @param heardLater for a shut-out, the names that have asked since that one last did */
+    RosterChange obey(Order order, Set<String> heardLater) {
         // No token that a host has joined with outlasts it, however far ahead its maker's clock was.
         long voiding = LongStream.concat(
                         LongStream.of(roster.charter().getVoiding() + 1, order.getVoidingMin(), now.getEpochSecond()),
@@ -115,7 +117,7 @@ record RosterRules(Roster roster, Instant now) {
         return switch (order.getWhatCase()) {
             case RETIRE -> retire(named(order.getRetire()));
             // The host may hold any token that there is, so they all go with it.
-            case SHUT_OUT -> shutOut(order.getShutOut(), withoutTokens);
+            case SHUT_OUT -> shutOut(order.getShutOut(), withoutTokens, heardLater);
             case LET_IN -> letIn(order.getLetIn());
             case VOID_TOKENS -> change(List.of(), withoutTokens);
             case WHAT_NOT_SET -> change(List.of());
@@ -146,7 +148,7 @@ record RosterRules(Roster roster, Instant now) {
         }
         for (Member member : roster.members()) {
             if (member.getState() == Member.State.SHUT_OUT && !Bars.cover(charter, member)) {
-                charter = Bars.add(charter, member.getName(), roster.members());
+                charter = Bars.add(charter, member.getName(), roster.members(), Set.of());
             }
         }
         return enforce(roster.members(), charter);
@@ -156,9 +158,9 @@ record RosterRules(Roster roster, Instant now) {
      * The name need not be listed, since the roster forgets hosts. Other names under which the same machine has joined go with it.
      * A retired host with its certificate from the site may be that machine at an earlier address, and so must join again.
      */
-    private RosterChange shutOut(String name, Charter withoutTokens) {
+    private RosterChange shutOut(String name, Charter withoutTokens, Set<String> heardLater) {
         requireWellFormed(name);
-        Charter charter = Bars.add(withoutTokens, name, roster.members());
+        Charter charter = Bars.add(withoutTokens, name, roster.members(), heardLater);
         List<Member> members = new ArrayList<>(roster.members());
         for (Member lost : listedAs(name)) {
             for (Member other : roster.members()) {
@@ -166,7 +168,7 @@ record RosterRules(Roster roster, Instant now) {
                         && other.getSiteKeyDigest().equals(lost.getSiteKeyDigest())
                         && !other.getName().equalsIgnoreCase(name);
                 if (sharesCertificate && other.getAddress().equals(lost.getAddress())) {
-                    charter = Bars.add(charter, other.getName(), roster.members());
+                    charter = Bars.add(charter, other.getName(), roster.members(), Set.of());
                 } else if (sharesCertificate && other.getState() == Member.State.RETIRED) {
                     members.set(other.getNumber(), Bars.released(other));
                 }
@@ -264,6 +266,26 @@ record RosterRules(Roster roster, Instant now) {
         Charter charter = roster.charter();
         boolean wasLetIn = mayBeLetIn && outlasted < charter.getVoiding() && !roster.barsKey(key);
         return restore(wasLetIn ? Bars.addLifted(charter, name, key) : Bars.addKey(charter, name, key, outlasted));
+    }
+
+    /**
+     * 0.3.0 noted no other keys, so its shut-outs spared a machine's earlier names. This bars the key of a host that now shows such a
+     * shut-out's key, and is listed at that one's address.
+     */
+    RosterChange recogniseEarlierName(Claim claim, Member own) {
+        List<ByteString> shown = new ArrayList<>(OtherKeys.digestsAfter(claim, List.of()));
+        shown.removeAll(own.getOtherKeyDigestsList());
+        if (shown.isEmpty()) {
+            return change(List.of());
+        }
+        return roster.members().stream()
+                .filter(lost -> lost.getState() == Member.State.SHUT_OUT
+                        && lost.getOtherKeyDigestsCount() == 0
+                        && lost.getAddress().equals(own.getAddress())
+                        && shown.contains(lost.getKeyDigest()))
+                .findFirst()
+                .map(lost -> restore(Bars.addKey(roster.charter(), lost.getName(), own.getKeyDigest(), 0)))
+                .orElseGet(() -> change(List.of()));
     }
 
     /** 0.3.0 does not note what a host joined with, and leaves a name with no key only by a let-in. */

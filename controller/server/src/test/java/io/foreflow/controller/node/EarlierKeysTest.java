@@ -8,6 +8,8 @@ import io.foreflow.common.tls.Certificates;
 import io.foreflow.controller.node.JoinedCluster.Host;
 import io.foreflow.protocol.roster.Enrolment;
 import io.foreflow.protocol.roster.JoinSettings;
+import io.foreflow.protocol.roster.JoinedFiles;
+import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Order;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +40,46 @@ class EarlierKeysTest {
 
         assertThat(cluster.refusalOf(earlier.certificates(), cluster.claim("a", "a")))
                 .contains("key was shut out");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShutOutSparesOnlyANameThatTheMachineHasServedUnderSince(boolean hasReturned) throws Exception {
+        Certificates first = Certificates.read(serveAs("a").tls());
+        serveAs("b");
+        if (hasReturned) {
+            serveAs("a");
+        }
+
+        Roster roster = cluster.order(Order.newBuilder().setShutOut("b"));
+
+        assertThat(roster.objectionTo(first.own()).isEmpty()).isEqualTo(hasReturned);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShutOutThatKnewOfNoEarlierKeyEndsItUnlessItHasServedSince(boolean hasServed) throws Exception {
+        Path earlierKey = serveAs("a").tls().key();
+        // As with 0.3.0, which told of no other keys.
+        Path hidden = Files.move(earlierKey, cluster.root.resolve("hidden"));
+        Path laterKey = serveAs("b").tls().key();
+        cluster.order(Order.newBuilder().setShutOut("b"));
+        Files.move(hidden, earlierKey, StandardCopyOption.REPLACE_EXISTING);
+        if (hasServed) {
+            Files.move(laterKey, hidden);
+            serveAs("a");
+            Files.move(hidden, laterKey);
+        }
+        cluster.order(Order.newBuilder().setRetire("a"));
+
+        Host returned = cluster.join("a");
+
+        patiently()
+                .until(() -> cluster.servingNames().contains("a")
+                        || cluster.roster()
+                                .objectionTo(returned.certificates().own())
+                                .isPresent());
+        assertThat(cluster.servingNames().contains("a")).isEqualTo(hasServed);
     }
 
     @Test
@@ -75,11 +117,7 @@ class EarlierKeysTest {
         listed.vanish();
         // So that joining has to ask the leader.
         Files.delete(listed.files.tls().certificate());
-        JoinSettings settings = SettingsFile.read(
-                        cluster.root.resolve("join.yaml"),
-                        "{token: token.pem, name: a, address: 127.1.0.1}",
-                        JoinSettings.class)
-                .value();
+        JoinSettings settings = settings();
         Enrolment enrolment = new Enrolment(settings, () -> settings.filesIn(state), cluster.listens, cluster.racks);
         AtomicBoolean hasLeft = new AtomicBoolean();
         enrolment.beforeLeavingCluster(() -> hasLeft.set(true));
@@ -99,6 +137,23 @@ class EarlierKeysTest {
 
         patiently().until(() -> host.restarts.get() > 0);
         assertThat(cluster.servingNames()).contains("worker");
+    }
+
+    /** One machine asks once under this name, always from the same address. */
+    private JoinedFiles serveAs(String name) throws Exception {
+        JoinedFiles files = new JoinedFiles(cluster.root.resolve("a"), name);
+        // So that joining has to ask the leader.
+        Files.deleteIfExists(files.directory().resolve("roster"));
+        new Enrolment(settings(), () -> files, cluster.listens, cluster.racks).join(() -> {});
+        return files;
+    }
+
+    private JoinSettings settings() {
+        return SettingsFile.read(
+                        cluster.root.resolve("join.yaml"),
+                        "{token: token.pem, name: a, address: 127.1.0.1}",
+                        JoinSettings.class)
+                .value();
     }
 
     private void mount(Host disk, Path state) throws IOException {

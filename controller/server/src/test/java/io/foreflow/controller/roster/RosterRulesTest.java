@@ -24,6 +24,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +57,7 @@ class RosterRulesTest {
     @Test
     void aNumberIsUsedAgainOnlyAfterTwoDaysAndOnlyInItsRack() throws IOException {
         join("a", "r0", "192.0.2.1");
-        roster = roster.with(rules().obey(Order.newBuilder().setRetire("a").build()));
+        roster = roster.with(rules().obey(Order.newBuilder().setRetire("a").build(), Set.of()));
         join("b", "r0", "192.0.2.2");
         now = now.plus(RosterRules.NUMBER_KEPT).plusSeconds(1);
         join("c", "r1", "192.0.2.3");
@@ -90,18 +91,22 @@ class RosterRulesTest {
     @ParameterizedTest
     @CsvSource({"192.0.2.1, true", "192.0.2.2, false"})
     void aShutOutHostsOtherKeyEndsUnlessAnotherMachineServesWithIt(String address, boolean ends) throws IOException {
-        join("a", "r0", "192.0.2.1");
-        ByteString key = roster.members().get(0).getKeyDigest();
-        Member holder = RosterRules.newPlace(roster.members(), "r0")
-                .setName("b")
-                .setAddress(address)
-                .addOtherKeyDigests(key)
-                .build();
-        roster = roster.with(rules().change(List.of(holder), roster.charter()));
+        ByteString key = listSecondHolderOfAKey(address);
 
         obey(Order.newBuilder().setShutOut("b"));
 
         assertThat(roster.barsKey(key)).isEqualTo(ends);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/shut-out-host-returns-by-old-name.md", withExceptions = AssertionError.class)
+    void aMachineThatWasRenamedAndMovedJustBeforeItsShutOutLosesItsOldKey() throws IOException {
+        ByteString key = listSecondHolderOfAKey("192.0.2.2");
+        obey(Order.newBuilder().setShutOut("b"));
+
+        roster = roster.with(rules().retire(roster.members().stream()));
+
+        assertThat(roster.barsKey(key)).isTrue();
     }
 
     @Test
@@ -253,6 +258,18 @@ class RosterRulesTest {
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("void");
     }
 
+    private ByteString listSecondHolderOfAKey(String address) throws IOException {
+        join("a", "r0", "192.0.2.1");
+        ByteString key = roster.members().get(0).getKeyDigest();
+        Member holder = RosterRules.newPlace(roster.members(), "r0")
+                .setName("b")
+                .setAddress(address)
+                .addOtherKeyDigests(key)
+                .build();
+        roster = roster.with(rules().change(List.of(holder), roster.charter()));
+        return key;
+    }
+
     private X509Certificate giveNumberAway() throws IOException {
         List<String> names = List.of("a", "b", "c");
         for (String name : names) {
@@ -295,7 +312,7 @@ class RosterRulesTest {
     }
 
     private void obey(Order.Builder order) {
-        roster = roster.with(rules().obey(order.build()));
+        roster = roster.with(rules().obey(order.build(), Set.of()));
     }
 
     private void makeToken(Instant byItsMakersClock) throws IOException {

@@ -1,0 +1,13 @@
+# The mode of a trial with a topology file lasted into the next cluster
+
+**Found by** a model that tested the fixes to joining.
+
+**How it showed.** The host joined a cluster of another authority, and stayed in `pass-through`.
+
+**Cause.** [The agent told clusters apart by their rosters](trial-mode-outlives-its-cluster.md), and such a host has saved none.
+
+**Fix.** With no roster, it goes by the authorities in `accepted-trust.json`.
+
+**Cost.** None. A trial with no TLS leaves no authority to compare, so its mode still stays.
+
+**Test.** `JoiningAgainIT.aModeEndsWithTheClusterThatItWasSetIn`.
