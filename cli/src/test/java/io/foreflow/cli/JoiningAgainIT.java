@@ -131,6 +131,21 @@ class JoiningAgainIT {
     }
 
     @Test
+    void aNewHostShowsNoLossByItsImagesBookmark() throws IOException {
+        Path bookmark = host.directory.resolve("state/bookmark");
+        patiently()
+                .until(() ->
+                        Json.MAPPER.readTree(bookmark.toFile()).path("position").asLong() != 0);
+        host.agent.kill();
+        Files.copy(bookmark, stateOfCopy().resolve("bookmark"));
+        startControllers(1, "emptied");
+
+        new Host("copy", 2, "localhost");
+
+        assertThat(awaitLeases(1).path("ledger_went_back").asLong(-1)).isZero();
+    }
+
+    @Test
     void anAgentLogsWhyTheLeaderRefusesIt() {
         host.agent.kill();
         RosterClient.askAsOperator(
@@ -146,8 +161,7 @@ class JoiningAgainIT {
     @Test
     void aShutOutNamesTheOtherHostsWhoseKeysItEnds() throws IOException {
         host.agent.kill();
-        Path image = Files.createDirectories(sandbox.directory("copy").resolve("state"));
-        Files.copy(host.directory.resolve("state/host-old.key"), image.resolve("host-old.key"));
+        Files.copy(host.directory.resolve("state/host-old.key"), stateOfCopy().resolve("host-old.key"));
         Host copy = new Host("copy", 2, "localhost");
         patiently().until(copy::mode, any -> true);
         RosterClient.askAsOperator(
@@ -164,6 +178,10 @@ class JoiningAgainIT {
                                 site)
                         .output())
                 .contains("The keys of these hosts are refused too, since copy held them: old\n");
+    }
+
+    private Path stateOfCopy() throws IOException {
+        return Files.createDirectories(sandbox.directory("copy").resolve("state"));
     }
 
     private void foundAuthority() throws IOException {

@@ -45,6 +45,7 @@ import io.foreflow.common.status.Waits;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.client.AgentClient;
 import io.foreflow.protocol.roster.Enrolment;
+import io.foreflow.protocol.roster.JoinedFiles;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.Assignments;
@@ -123,8 +124,12 @@ final class Agent {
         this.state = config.state().map(StateDirectory::new);
         this.framework = config.findFramework();
         this.network = Network.of(config.tls(), new NodeId(NodeId.Role.AGENT, config.host()), config.state());
-        this.bookmark = state.map(
-                present -> new Bookmark(present, stateDisk, config.controllers().size() == 1, network::certificates));
+        this.bookmark = state.map(present -> new Bookmark(
+                present,
+                stateDisk,
+                config.joinedFiles().map(JoinedFiles::name).orElse(""),
+                config.controllers().size() == 1,
+                network::certificates));
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         this.cache = config.cache()

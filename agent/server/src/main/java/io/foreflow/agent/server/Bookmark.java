@@ -33,11 +33,13 @@ final class Bookmark {
     /**
      * @param isLone whether its cluster had one controller
      * @param authorities hashes of the keys that the host trusted at the time
+     * @param host the name that it had joined under, if any, since an image carries the file to other machines
      */
-    private record Mark(long position, boolean isLone, List<String> authorities) {
-        static final Mark NONE = new Mark(0, false, List.of());
+    private record Mark(long position, boolean isLone, List<String> authorities, String host) {
+        static final Mark NONE = new Mark(0, false, List.of(), "");
     }
 
+    private final String host;
     private final boolean isLone;
     private final Path file;
     private final Executor disk;
@@ -49,13 +51,20 @@ final class Bookmark {
     private long savedNanos;
 
     /** It blocks, for a second at most. */
-    Bookmark(StateDirectory state, Executor disk, boolean isLone, Supplier<Optional<Certificates>> certificates) {
+    Bookmark(
+            StateDirectory state,
+            Executor disk,
+            String host,
+            boolean isLone,
+            Supplier<Optional<Certificates>> certificates) {
+        this.host = host;
         this.isLone = isLone;
         this.file = state.directory().resolve("bookmark");
         this.disk = disk;
         this.certificates = certificates;
         try {
-            saved = Json.MAPPER.readValue(DiskAccess.within(1, () -> Files.readString(file)), Mark.class);
+            Mark found = Json.MAPPER.readValue(DiskAccess.within(1, () -> Files.readString(file)), Mark.class);
+            saved = host.equals(found.host()) ? found : Mark.NONE;
         } catch (IOException e) {
             LOG.debug("Starting without a bookmark", e);
         }
@@ -94,7 +103,7 @@ final class Bookmark {
 
     private void moveTo(long position) {
         if (position != known.position() || isOfThisCluster()) {
-            known = new Mark(position, isLone, authorities());
+            known = new Mark(position, isLone, authorities(), host);
         }
     }
 

@@ -68,6 +68,6 @@ class BookmarkTest {
     }
 
     private Bookmark start() {
-        return new Bookmark(new StateDirectory(state), Runnable::run, isLone, () -> certificates);
+        return new Bookmark(new StateDirectory(state), Runnable::run, "", isLone, () -> certificates);
     }
 }
