@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 final class LocalCluster {
     private static final int CONTROLLERS = 3;
     private static final int HOSTS_PER_LOAD = 2500;
+    /** Two racks each, at the default size. */
+    private static final int THREADS_MAX = 30;
+
     private static final int SPARE_FILES = 1000;
     /** What a played agent allocates from one storm to the next, with room to spare. */
     private static final int YOUNG_MEGABYTES_PER_HOST = 1;
@@ -30,8 +33,8 @@ final class LocalCluster {
     /** A played agent keeps each live transfer's times, beside what its client keeps. */
     private static final int BYTES_PER_TRANSFER = 200;
 
-    private static final int NIGHT_MEGABYTES_PER_HOST = 2;
-    private static final int NIGHT_MIN_MEGABYTES = 1024;
+    /** What it allocates in some five seconds of a night. */
+    private static final int NIGHT_YOUNG_MEGABYTES_PER_HOST = 3;
 
     private final Path directory;
     private final List<Child> controllers = new ArrayList<>();
@@ -51,7 +54,7 @@ final class LocalCluster {
                         .limit(CONTROLLERS)
                         .toList(),
                 Stream.generate(sandbox::address).limit(loads).toList(),
-                Math.max(1, Math.min(32, cores) * 3 / 4 / loads),
+                Math.max(1, Math.min(THREADS_MAX, cores) / loads),
                 relays,
                 tls);
         directory = sandbox.directory("cluster");
@@ -64,30 +67,19 @@ final class LocalCluster {
         long liveMegabytes = (live * BYTES_PER_TRANSFER / loads) >> 20;
         for (int index = 0; index < loads; index++) {
             Jvm jvm = Jvm.foreflow("bench", "load", "--config", directory.resolve(StormClusterFiles.loadFile(index)));
-            forLatency(jvm, "lab/storm-load.options", cores)
-                    .options(
-                            night
-                                    ? nightHeap(hosts / loads, liveMegabytes)
-                                    : stormHeap(hosts / loads, liveMegabytes, cores));
+            forLatency(jvm, "lab/storm-load.options", cores).options(heap(hosts / loads, night, liveMegabytes, cores));
             loadProcesses.add(sandbox.start("load" + index, jvm));
         }
     }
 
-    private static String[] stormHeap(int hosts, long liveMegabytes, int cores) {
-        int youngMegabytes = Math.max(YOUNG_MIN_MEGABYTES, hosts * YOUNG_MEGABYTES_PER_HOST);
+    private static String[] heap(int hosts, boolean night, long liveMegabytes, int cores) {
+        int youngMegabytes = Math.max(
+                YOUNG_MIN_MEGABYTES, hosts * (night ? NIGHT_YOUNG_MEGABYTES_PER_HOST : YOUNG_MEGABYTES_PER_HOST));
         return new String[] {
-            "-XX:ParallelGCThreads=" + Math.min(8, cores),
+            "-XX:ParallelGCThreads=" + Math.min(16, cores),
             "-Xmn" + youngMegabytes + "m",
             "-Xms" + (youngMegabytes * 3 / 2 + liveMegabytes) + "m",
-            "-Xmx" + (STORM_MAX_MEGABYTES + liveMegabytes) + "m"
-        };
-    }
-
-    /** A night has no gap for a pause, which would stop thousands of agents at once and end their leases. */
-    private static String[] nightHeap(int hosts, long liveMegabytes) {
-        long megabytes = liveMegabytes + Math.max(NIGHT_MIN_MEGABYTES, hosts * NIGHT_MEGABYTES_PER_HOST);
-        return new String[] {
-            "-XX:-UseG1GC", "-XX:+UseZGC", "-XX:-ZUncommit", "-Xms" + megabytes + "m", "-Xmx" + 2 * megabytes + "m"
+            "-Xmx" + (Math.max(STORM_MAX_MEGABYTES, youngMegabytes * 3 / 2) + liveMegabytes) + "m"
         };
     }
 

@@ -67,6 +67,11 @@ public record NightReport(
                                         night.start(reducer).shuffle()))));
     }
 
+    /** Over the reducers that were due between two times of the night. */
+    static Latency placedBetween(Night night, long fromNanos, long toNanos, NightOutcome outcome) {
+        return outcome.placed().latency(IntStream.range(night.countBefore(fromNanos), night.countBefore(toNanos)));
+    }
+
     public List<String> violations() {
         return reducersUnplaced + reducersUnacknowledged == 0
                 ? List.of()

@@ -5,6 +5,9 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.lab.harness.launch.LabFailure;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.harness.storm.outcome.Latency;
+import io.foreflow.lab.harness.storm.outcome.NightOutcome;
+import io.foreflow.lab.harness.storm.workload.Night;
 import io.foreflow.lab.harness.storm.workload.NightSpec;
 import io.foreflow.lab.harness.storm.workload.StormSpec;
 import io.foreflow.lab.report.ReportFiles;
@@ -160,7 +163,7 @@ public final class StormCommand implements Callable<Integer> {
             System.out.println(
                     "All have joined, after " + driver.atRest().outcome().lapses() + " lapses.");
             StormRun run = play(driver, hostCount, local, strike);
-            return StormReport.of(hostCount, topology.spines(), fetches, run);
+            return StormReport.of(topology, fetches, run);
         }
     }
 
@@ -173,6 +176,7 @@ public final class StormCommand implements Callable<Integer> {
         Optional<Cores> cores = Optional.empty();
         List<StormRunner.Result> storms = new ArrayList<>();
         List<String> faults = new ArrayList<>();
+        long calmNanos = 0;
         for (int number = 0; number < repeat && faults.isEmpty(); number++) {
             boolean striking = number == repeat - 1 && strike.isPresent();
             StormSpec storm = new StormSpec(seed, number, fetches, spread.toNanos(), sizesFirst, stormsKept());
@@ -182,20 +186,26 @@ public final class StormCommand implements Callable<Integer> {
                     StormReport.Row.of(number, result, driver.atRest()).describe());
             if (!striking) {
                 cores = meter.flatMap(Cores.Meter::read);
+                calmNanos = night.isPresent() ? driver.nightNanos() : 0;
             }
             if (!result.outcome().isSettled() && number < repeat - 1) {
                 faults.add("stopped after storm " + number + " of " + repeat + ", which never settled");
             }
         }
         StormRunner.Result atEnd = night.isPresent() ? driver.endNight() : storms.get(storms.size() - 1);
-        Optional<NightReport> played =
-                night.map(spec -> NightReport.of(spec, hostCount, StormRunner.LEAD_IN.toNanos(), driver.closeNight()));
-        if (played.isPresent()) {
+        Optional<NightReport> played = Optional.empty();
+        Optional<Latency> calmReducers = Optional.empty();
+        if (night.isPresent()) {
+            NightOutcome outcome = driver.closeNight();
+            long leadInNanos = StormRunner.LEAD_IN.toNanos();
+            played = Optional.of(NightReport.of(night.get(), hostCount, leadInNanos, outcome));
+            calmReducers = Optional.of(
+                    NightReport.placedBetween(new Night(night.get(), hostCount), leadInNanos, calmNanos, outcome));
             long live = atEnd.outcome().live();
             StormReport.judgeLedger(driver.awaitLedger(live).orElse(null), live)
                     .ifPresent(fault -> faults.add("after the night: " + fault));
         }
         local.ifPresent(cluster -> faults.addAll(cluster.controllersDeaths()));
-        return new StormRun(driver.atRest(), storms, atEnd, played, cores, faults);
+        return new StormRun(driver.atRest(), storms, atEnd, played, calmReducers, cores, faults);
     }
 }

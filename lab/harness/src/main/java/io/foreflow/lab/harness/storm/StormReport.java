@@ -1,5 +1,7 @@
 package io.foreflow.lab.harness.storm;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.foreflow.common.model.Topology;
 import io.foreflow.controller.node.ControllerStatus;
 import io.foreflow.lab.harness.storm.load.Tally;
 import io.foreflow.lab.harness.storm.outcome.Delays;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param placedMs from when a reducer was due to start until its last holder had a path and pacing; null with no night
  * @param acknowledgedMs the same until its large blocks were durable, for reducers that have any
  * @param balance the busiest link over the best possible, in the worst storm
+ * @param lapsesUnexplained those beyond the one that a fault costs each agent and switch
  * @param placedAgainMs null unless the leader was struck, as is {@code failover}
  * @param cores null unless the benchmark started the processes
  * @param pacedByLoad the keys whose figures may be the load generator's doing, and not the leader's
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public record StormReport(
         int hosts,
         int fetches,
+        @JsonUnwrapped Validity validity,
+        Calm calm,
         long acknowledged,
         long assigned,
         Latency latencyMs,
@@ -43,6 +48,7 @@ public record StormReport(
         @Nullable NightReport night,
         Balance balance,
         long lapses,
+        long lapsesUnexplained,
         long refusals,
         long elections,
         int rulesPeak,
@@ -112,7 +118,9 @@ public record StormReport(
         }
     }
 
-    static StormReport of(int hosts, int spines, int fetches, StormRun run) {
+    static StormReport of(Topology topology, int fetches, StormRun run) {
+        int hosts = topology.hosts().size();
+        int spines = topology.spines();
         List<StormRunner.Result> results = run.storms();
         Delays all = new Delays();
         List<Row> rows = new ArrayList<>();
@@ -141,9 +149,12 @@ public record StormReport(
                         millis(last.outcome().placedAgainNanos()))
                 : null;
         long lapses = totals.lapses() - before.lapses();
+        long unexplained = Math.max(0, lapses - (last.struck() ? hosts + topology.countRacks() + spines : 0));
         return new StormReport(
                 hosts,
                 fetches,
+                Validity.of(all, run.night()),
+                Calm.of(run, spines),
                 lowest(results, StormOutcome::acknowledged),
                 lowest(results, StormOutcome::assigned),
                 all.latencyTo(Stage.ANSWERED),
@@ -158,6 +169,7 @@ public record StormReport(
                         highest(results, outcome -> Tally.imbalance(outcome.placedBytes(), spines)),
                         highest(results, outcome -> Tally.imbalance(outcome.hashedBytes(), spines))),
                 lapses,
+                unexplained,
                 totals.refusals() - before.refusals(),
                 electionsIn(run),
                 totals.rulesPeak(),
@@ -165,7 +177,7 @@ public record StormReport(
                 failover == null ? null : failover.placedAgainMs(),
                 failover,
                 run.cores().orElse(null),
-                pacedByLoad(all, run.night(), lapses),
+                pacedByLoad(all, run.night(), unexplained),
                 violations,
                 rows);
     }
@@ -217,8 +229,8 @@ public record StormReport(
                 "busiest link over the best possible: %.4f placed, %.4f hashed",
                 balance.placed(),
                 balance.hashed()));
-        lines.add(lapses + " lapses, " + refusals + " refusals, " + elections + " elections; fullest table " + rulesPeak
-                + " rules, " + ruleOverflows + " overflows");
+        lines.add(lapses + " lapses, of which no fault explains " + lapsesUnexplained + "; " + refusals + " refusals, "
+                + elections + " elections; fullest table " + rulesPeak + " rules, " + ruleOverflows + " overflows");
         if (failover != null) {
             lines.add(String.format(
                     Locale.ROOT,
@@ -229,12 +241,14 @@ public record StormReport(
         if (night != null) {
             lines.addAll(night.describe());
         }
+        lines.addAll(calm.describe());
         if (cores != null) {
             lines.add(cores.describe());
         }
         if (!pacedByLoad.isEmpty()) {
             lines.add("the load generator, and not the leader, may have set " + String.join(" and ", pacedByLoad));
         }
+        lines.add(validity.describe());
         violations.forEach(violation -> lines.add("VIOLATION " + violation));
         return lines;
     }

@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.lab.harness.storm.StormRunner.Result;
+import io.foreflow.lab.harness.storm.outcome.Latency;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,5 +16,6 @@ record StormRun(
         List<Result> storms,
         Result atEnd,
         Optional<NightReport> night,
+        Optional<Latency> calmReducersPlaced,
         Optional<Cores> cores,
         List<String> faults) {}

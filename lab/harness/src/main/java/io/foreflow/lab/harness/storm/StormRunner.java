@@ -21,6 +21,7 @@ final class StormRunner {
     /** For how long a night runs before its reducers are timed, while the ledger fills and code is compiled. */
     static final Duration LEAD_IN = Duration.ofSeconds(10);
 
+    private static final int LEAD_IN_COLLECTIONS = 8;
     private static final Duration START_PATIENCE = Duration.ofMinutes(8);
     private static final Duration STORM_PATIENCE = Duration.ofSeconds(60);
     private static final Duration NIGHT_PATIENCE = Duration.ofSeconds(30);
@@ -50,6 +51,7 @@ final class StormRunner {
         this.requireAlive = () -> local.ifPresent(LocalCluster::requireAlive);
         require("the controllers did not become ready", nodes::areControllersReady);
         require("the agents did not all get a lease", () -> nodes.isTrueOfAllLoads("/api/joined"));
+        collectGarbage();
         // Leases that keep lapsing with no load are a result too.
         await(NIGHT_PATIENCE, () -> nodes.isTrueOfAllLoads("/api/settled"));
         this.clockOffsetsNanos = nodes.clockOffsetsNanos();
@@ -71,12 +73,26 @@ final class StormRunner {
         long startNanos = System.nanoTime() + noticeNanos;
         nodes.tellLoads(load -> "/api/night/begin?start_ns=" + (startNanos + clockOffsetsNanos[load]));
         nightBeganNanos = OptionalLong.of(startNanos);
-        sleepUntil(startNanos + LEAD_IN.toNanos());
+        for (int part = 1; part <= LEAD_IN_COLLECTIONS; part++) {
+            collectGarbage();
+            sleepUntil(startNanos + LEAD_IN.toNanos() * part / LEAD_IN_COLLECTIONS);
+        }
+    }
+
+    /** A load process's pause stops all its agents, and grows with the time since the last. */
+    private void collectGarbage() {
+        nodes.tellLoads(load -> "/api/collect");
+        require("the load processes did not collect their garbage", () -> nodes.isTrueOfAllLoads("/api/prepared"));
+    }
+
+    /** For how long the night has run. */
+    long nightNanos() {
+        return System.nanoTime() - nightBeganNanos.orElseThrow();
     }
 
     /** Starts no more reducers, and waits for what is still on its way. */
     Result endNight() {
-        long afterNanos = System.nanoTime() - nightBeganNanos.orElseThrow();
+        long afterNanos = nightNanos();
         nodes.tellLoads(load -> "/api/night/end?after_ns=" + afterNanos);
         await(NIGHT_PATIENCE, () -> nodes.isTrueOfAllLoads("/api/night/settled"));
         return new Result(tally(System.nanoTime()), nodes.leader().orElse(null), false);

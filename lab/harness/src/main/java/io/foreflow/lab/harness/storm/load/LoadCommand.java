@@ -75,6 +75,7 @@ public final class LoadCommand implements Callable<Integer> {
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
                 .slowGet("/api/joined", requests, query -> Reply.json(isTrueOfAll(LoadGroup::hasJoined)))
+                .action("/api/collect", requests, query -> collect())
                 .action("/api/prepare", requests, query -> prepare(query, topology))
                 .slowGet("/api/prepared", requests, query -> Reply.json(isDone(preparing)))
                 .action("/api/begin", requests, this::begin)
@@ -162,6 +163,11 @@ public final class LoadCommand implements Callable<Integer> {
         // Real agents share no heap, so no pause stops thousands of them. This one has room for a storm afterwards.
         preparing = CompletableFuture.runAsync(LoadCommand::makeRoom)
                 .thenCompose(made -> all(group -> group.prepare(storm)));
+        return Reply.json(true);
+    }
+
+    private Reply collect() {
+        preparing = CompletableFuture.runAsync(System::gc);
         return Reply.json(true);
     }
 

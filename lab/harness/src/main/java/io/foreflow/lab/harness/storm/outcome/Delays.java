@@ -17,7 +17,10 @@ public final class Delays {
         ASSIGNED,
         ACKNOWLEDGED,
         /** Both assigned and acknowledged. */
-        ANSWERED
+        ANSWERED,
+        /** Counted from {@link #ANNOUNCED} and not from when it was due, as is the next. */
+        ASSIGNED_AFTER_HANDOVER,
+        ANSWERED_AFTER_HANDOVER
     }
 
     private final Histogram[] micros = new Histogram[Stage.values().length];
@@ -50,7 +53,10 @@ public final class Delays {
         microsTo(Stage.ANNOUNCED).recordValue(announcedNanos / 1000);
         microsTo(Stage.ASSIGNED).recordValue(assignedNanos / 1000);
         microsTo(Stage.ACKNOWLEDGED).recordValue(acknowledgedNanos / 1000);
-        microsTo(Stage.ANSWERED).recordValue(Math.max(assignedNanos, acknowledgedNanos) / 1000);
+        long answeredNanos = Math.max(assignedNanos, acknowledgedNanos);
+        microsTo(Stage.ANSWERED).recordValue(answeredNanos / 1000);
+        microsTo(Stage.ASSIGNED_AFTER_HANDOVER).recordValue((assignedNanos - announcedNanos) / 1000);
+        microsTo(Stage.ANSWERED_AFTER_HANDOVER).recordValue((answeredNanos - announcedNanos) / 1000);
     }
 
     public Delays plus(Delays other) {
