@@ -14,6 +14,7 @@ are in the manual.
 | [Real cluster](real-cluster.md) | Spark on capped virtual disks with ample memory. Its finding that 8 MB of kernel read-ahead does as well does not hold when memory is short |
 | [Job rules](job-rules.md), [traces](traces.md) | Priorities and tenants, and the Facebook trace |
 | [Faults](faults.md), [storms](storm.md) | The promises under faults, and placement with no relays |
+| [Storms with a stalling generator](storm-with-a-stalling-generator.md) | A busy night and a failover, as published with 0.3.0 |
 | [Simulator](simulator.md), [commands](commands.md) | Their speed, and the simulator's accuracy |
 | [Later simulations](simulated.md) | Harrow, foresight, larger blocks and single jobs, at the commits that it names |
 | [The proxy](proxy.md) | Crowds of readers, and restarts under the supervisor |

@@ -42,7 +42,6 @@ class LargeStormIT {
     }
 
     @Test
-    @ExpectedToFail(value = "the load generator stalls during storms", withExceptions = AssertionError.class)
     void aBusyNightsReducersArePlacedWithinFiftyMilliseconds() throws IOException {
         JsonNode report = storm("--reducers-per-s=480 --repeat=10");
 
