@@ -257,7 +257,7 @@ public final class ClusterPlanner implements Planner {
         StandingPlan.Builder plan = routing.paths.plan().toBuilder();
         double backlogSeconds = 0;
         if (settings.order()) {
-            List<ShuffleState> active = pulsed(shuffles.active(nowNanos));
+            List<ShuffleState> active = pulsed(shuffles.toPlan(nowNanos));
             Backlog backlog = new Backlog(layout, routing.links(), disks);
             urgency.weigh(active, backlog);
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);

@@ -30,6 +30,17 @@ class LargeInputsTest {
     }
 
     @Test
+    void aFloodOfSmallShufflesLeavesThePlanSmallAndTheLargeOnesInIt() {
+        cluster.observe(0, demands(150_000));
+        cluster.demand(1, 200_000, TestCluster.MB);
+
+        cluster.planner.advance(1_000_000_000, cluster);
+
+        assertThat(cluster.plan.getKeyCount()).isEqualTo(8192);
+        assertThat(cluster.plan.getKeyList()).contains(200_000L);
+    }
+
+    @Test
     void longCallsGiveSignsOfLifeAsTheyGo() {
         AtomicInteger pulses = new AtomicInteger();
         cluster.planner.onProgress(pulses::incrementAndGet);

@@ -6,11 +6,13 @@ import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -24,6 +26,9 @@ public final class Shuffles {
     private static final long IDLE_MAX_NANOS = 180_000_000_000L;
 
     private static final int HINTS_MAX = 1 << 20;
+
+    /** A round takes about 10 µs for each, and leases end if it takes 150 ms. */
+    private static final int PLANNED_MAX = 8192;
 
     private final Long2ObjectLinkedOpenHashMap<ShuffleState> byKey = new Long2ObjectLinkedOpenHashMap<>();
     /** The same, for the threads that make news. */
@@ -138,6 +143,26 @@ public final class Shuffles {
                 feed.accept(advice.build());
             }
         }
+    }
+
+    /** The active ones, or the largest if they are too many. Hosts serve those that a plan lacks first, which suits the smallest. */
+    public List<ShuffleState> toPlan(long nowNanos) {
+        List<ShuffleState> active = active(nowNanos);
+        if (active.size() <= PLANNED_MAX) {
+            return active;
+        }
+        PriorityQueue<ShuffleState> largest =
+                new PriorityQueue<>(Comparator.comparingLong(shuffle -> shuffle.remainingBytes));
+        largest.addAll(active.subList(0, PLANNED_MAX));
+        for (ShuffleState shuffle : active.subList(PLANNED_MAX, active.size())) {
+            if (shuffle.remainingBytes > largest.element().remainingBytes) {
+                largest.remove();
+                largest.add(shuffle);
+            }
+        }
+        List<ShuffleState> planned = new ArrayList<>(largest);
+        planned.sort(Comparator.comparingInt(shuffle -> shuffle.serial));
+        return planned;
     }
 
     /** Those with work to do, in order of first sight. */
