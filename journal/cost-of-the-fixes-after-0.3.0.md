@@ -133,9 +133,27 @@ The job's time runs from the creation of `job.log` to `ended_millis` in `result`
 
 By the medians the job takes 1% longer and its fetching 5% longer, and the runs of either commit differ by more. Every sort was right, and no fetch or task failed.
 
+## Small blocks and the cached job again
+
+The same two commands ran without the night, on a fresh machine of the same size.
+
+| | f8a86fc8 | 9a72531b |
+|---|---|---|
+| 10 kB blocks with the hook, thousands a second | **103**, 147, 132 | 140, 131, 140 |
+| The plain server | 133, 150, 130 | 147, 129, 147 |
+| The agent's cores under that load | 0.52, 0.65, 0.64 | 0.75, 0.73, 0.73 |
+| One fetch at a time with the hook, median in ms | 0.422, 0.324, 0.372 | 0.353, 0.370, 0.351 |
+| The same, p99 | 1.30, 1.15, 1.46 | 1.52, 1.54, 1.42 |
+| The cached job in s | **9.9**, 8.4, 6.9 | 7.1, 8.5, 7.0 |
+| An agent's processor time for it, in s | 1.6, 1.5, 1.6 | 1.6, 1.8, 1.6 |
+| The vCPUs waited for the host, in s | 53, 1, 13 | 1, 24, 1 |
+
+By the medians, the agent uses 14% more processor time for small blocks, and a single fetch's p99 is 17% longer. No other cost shows, but the job's runs differ too much to rule out one of a tenth.
+
 ## Not measured
 
-- Anything after 907b1219, and storms and large blocks after 06b4b48c.
+- Anything after 9a72531b, tables and MapReduce after 907b1219, and large blocks after 06b4b48c.
+- Fetches with marks.
 - The night with tables at its full size, where the disks set the pace, and simulated nights of 240 hosts or more.
 - Tez, the demo, and MapReduce on an idle machine or with small blocks.
 - Physical disks, kernel routers, and separate machines.

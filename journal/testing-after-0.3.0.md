@@ -10,6 +10,7 @@ Five others tested the fixes that followed, and made 25 finds, nearly all of whi
 
 Three more tested commit e1582b48: one kept a second record, one tested the core, and one the operator's tools and their answers. They made 2, 9 and 7 finds, and four of their leads proved true.
 The worst gave [other maps' bytes to a Hadoop reducer](bugs/later-maps-overtake-handlers-error.md), as 0.3.0 does.
+Tests of the next fixes made two finds in marks and office, and seven in joining. Those fixes had caused six.
 
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
@@ -101,17 +102,17 @@ None of these has been shown to be a bug, or ruled out.
 | While a KDC was paused for 40 s, a running job showed as failed, and no failing source was named | Seen |
 | Equal tenants got 800 MB against about 310, just after one's shuffle was deleted | Seen twice |
 | `ExplainIT` failed: agents counted 11.9 s of waits, and Spark 17.0 | 1 of 3 runs after the fixes. 0.3.0 passed its one run |
-| A rack that rejoins may make the planner late | Read |
+| Several racks that rejoin at once may make the planner late. One takes it up to 51 ms | Read |
 | After a passing fault, a controller that was restarted again was not ready within 45 s | 5 of 21 times, four of them on an overloaded machine |
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
-| With 150,000 shuffles on one host, a plan took 0.8 s and there was an election | Seen once |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
 | Not all of thousands of slow readers count as marked: 1,897 of 2,003, and 3,501 of 6,000 | Seen twice |
-| An image's `bookmark` from before a loss may raise that alert again for each new host | Read |
+| With eight earlier holders of each number, a roster of 2,400 hosts may not fit the frame in which an agent gives it back | Read |
+| `handover.json` has no date, so a much later start may announce blocks that were read long ago | Read |
 | With only a DataNode's hook connected, `doctor` advised changing the shuffle service's user. It also printed one warning of expiry eight times | Seen once |
 | Beside Spark clients that got nearly three times as much, HDFS clients got a quarter less than without Foreflow | Seen once |
-| A leader handed over just after its first snapshot, on four cores | Seen once |
+| A leader on four cores handed over just after its first snapshot | Seen once. Two later runs had no election, but more lapses then |
 | Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |
 | With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
 | With the site's certificates, a moved and renamed host did not restart to join again | Seen once |

@@ -604,6 +604,8 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A differing topology kept the pause before a new connection long](differing-topology-delays-redial.md)
 - [An agent's clean stop raised an old loss again](farewell-repeats-old-loss.md)
 - [A relay that repeated an old frame or nonce was never left](repeating-relay-never-left.md)
+- [Very many shuffles made every plan late](many-shuffles-make-planner-late.md)
+- [The storm benchmark's own stalls ended leases and made its tails](storm-generator-stalls.md)
 
 ### Joining and access
 
@@ -654,6 +656,10 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A reinstalled controller admitted an operator's leaked key](reinstalled-controller-admits-leaked-operator.md)
 - [A replaced machine was taken for a copy](replaced-machine-taken-for-copy.md)
 - [A late mount over a trial's files ended the present cluster's mode](late-mount-drops-mode.md)
+- [Each host made from an old image reported a past loss again](image-repeats-went-back-alert.md)
+- [A machine that 0.3.0 had shut out returned under its earlier name](old-shut-out-returns.md)
+- [Shutting out a passing name ended a serving host](shutting-out-old-name-ends-host.md)
+- [The mode of a trial with a topology file lasted into the next cluster](topology-trial-keeps-mode.md)
 
 ### Forecasts and reports
 
@@ -710,6 +716,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Many short tasks counted as fetching from end to end](short-pauses-count-as-fetching.md)
 - [Another user's query was taken for a job that had failed](stranger-hides-failed-job.md)
 - [On ZFS, `night` said that nothing was saved](uncounted-disks-save-nothing.md)
+- [Two drivers with one id became three runs](twin-drivers-invent-a-run.md)
 
 ### Installing and operating
 
