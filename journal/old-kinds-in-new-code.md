@@ -48,7 +48,7 @@ Two of the six new tests failed: [`install` misread settings](bugs/install-misre
 | A blocked log stops a thread | Hooks | `GateTest.aComplaintIsNotWrittenByTheServersThread` |
 | An upgrade breaks what runs, or drops a setting | Hooks | `LoadingIT.carriesOnWhenAnUpgradeDeletesItsJar`, `CodecsTest.eventsKeepTheirBytes` |
 | | Joining | `RosterRulesTest.aLetInByTheLastReleaseStandsAfterAnUpgradeAndTheOldKeyStaysOut` |
-| | `install` | `InstallFaultsIT.aUnitKeepsTheOperatorsLinesAndRestartsAfterAnyExit`, `InstallFaultsIT.onlyANewClusterEndsAnOperatorsMode` |
+| | `install` | `InstallFaultsIT.aUnitKeepsTheOperatorsLinesAndRestartsAfterAnyExit`, `InstallFaultsIT.anOperatorsModeOutlastsANewTokenAndOtherControllers` |
 | Success or health is reported falsely | Hooks | `HooksTest.fetchesThatStayUnmanagedAreAProblemUntilTheyAreManagedAgain` |
 | | Tables | `HookChecksTest.followsADataNodeFromNoHookToOneThatIsConnectedAndReadable` |
 | | `install` | `InstallFaultsIT.itFailsWithTheCauseAndLeavesTheWorkerAlone` |

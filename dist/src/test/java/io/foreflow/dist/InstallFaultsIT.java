@@ -166,10 +166,10 @@ class InstallFaultsIT {
                         pem() { printf -- '-----BEGIN CERTIFICATE-----\\n%s\\n-----END CERTIFICATE-----\\n' "$@"; }
                         echo 'state: /opt/state' >>agent/agent.yaml; pem OLD >agent/token.pem
                         foreflow-test/install --user foreflow agent
-                        mkdir /opt/state; echo observe >/opt/state/mode; pem OLD >/opt/state/authority.pem
+                        mkdir /opt/state; echo active >/opt/state/mode; echo app-1 >/opt/state/trial; pem OLD >/opt/state/authority.pem
                         pem NEW >agent/token.pem; echo 'controllers: [other]' >>agent/agent.yaml
-                        foreflow-test/install --user foreflow agent; echo "left: $(cat /opt/state/mode)"
-                        """)).endsWith("left: observe\n");
+                        foreflow-test/install --user foreflow agent; echo "left: $(cat /opt/state/mode /opt/state/trial | xargs)"
+                        """)).endsWith("left: active app-1\n");
     }
 
     @ParameterizedTest

@@ -270,8 +270,9 @@ class MissingFilesIT extends OnHost {
     void norIsOneWhoseLookUpWasLateAndWhoseDiskStaysAway() throws Exception {
         Shuffle shuffle = host.start(Line.SPARK_4, ONE_RETRY).shuffle(1, 1, 1, 1000);
         MockAgent agent = host.agent();
-        stopLookUps(agent);
+        // Connections get the two threads in turn, so a lapse that lets the hung fetch go spares this one.
         Reducer reducer = host.reducer();
+        stopLookUps(agent);
 
         assertSurvivesAnOutage(held(agent, () -> shuffle.fetch(reducer, 0)), agent);
     }

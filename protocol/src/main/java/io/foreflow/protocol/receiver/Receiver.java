@@ -160,10 +160,6 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         return new Status(guided, session == null ? -1 : session.controller, held.term(), lapses, epochsRefused);
     }
 
-    public final void connected(int controller, long nowNanos) {
-        connected(controller, 0, nowNanos);
-    }
-
     /** The time that TLS took shows how far behind the controller is. */
     public final void connected(int controller, long handshakeNanos, long nowNanos) {
         replicas.connected(controller, handshakeNanos, nowNanos);

@@ -76,7 +76,7 @@ class ReceiverTest implements ControllerLinks {
     @BeforeEach
     void lease() {
         for (int controller = 0; controller < 3; controller++) {
-            leaf.connected(controller, nowNanos);
+            leaf.connected(controller, 0, nowNanos);
         }
         claim(0, 5);
         leaf.received(0, message(5, 10).setKeys(PlayedLeader.KEYS).build(), nowNanos);

@@ -52,7 +52,7 @@ class RefusalTest implements ControllerLinks, Guidance {
 
     @Test
     void aRefusedAnnouncementSuspendsGuidanceFromALeaseAfterItWasMadeUntilItIsAcknowledged() {
-        agent.connected(0, nowNanos);
+        agent.connected(0, 0, nowNanos);
         beginSession();
         List<Integer> zeros = List.of(0, 0);
         agent.announce(Transfers.newBuilder()

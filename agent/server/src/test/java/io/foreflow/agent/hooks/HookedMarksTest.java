@@ -11,6 +11,7 @@ import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.hook.protocol.Events;
+import io.foreflow.lab.fixtures.Ports;
 import io.foreflow.linux.SocketDiagnostics;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -32,7 +33,11 @@ class HookedMarksTest {
 
     private final HookedHost host = new HookedHost();
     private final Server server = host.service();
-    private final ServerSocketChannel listener = ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0));
+    /** A port that the kernel chose for TCP may be in use for datagrams. */
+    private final Ports ports = new Ports();
+
+    private final ServerSocketChannel listener =
+            ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", ports.next()));
     private final SocketChannel client = SocketChannel.open().bind(new InetSocketAddress("127.0.0.2", 0));
     private final InetSocketAddress local = (InetSocketAddress) listener.getLocalAddress();
     private final InetSocketAddress remote = (InetSocketAddress) client.getLocalAddress();
@@ -53,6 +58,7 @@ class HookedMarksTest {
         served.close();
         client.close();
         listener.close();
+        ports.close();
     }
 
     @Test

@@ -59,7 +59,7 @@ final class Rig implements ReplicatedLog {
                     new ReceiverIo(1, this, random, History.NONE, Safeguards.STANDARD, summary, ExcerptCipher::new),
                     nowNanos);
             peer = controller.shards().get(0).accept(this, nowNanos);
-            receiver.connected(0, nowNanos);
+            receiver.connected(0, 0, nowNanos);
         }
 
         void announce(long first, int rows) {

@@ -312,7 +312,6 @@ class FollowingSourcesTest {
         assertThat(ask(busy, uri, directory).code()).isEqualTo(Reply.OK);
     }
 
-    /** The log begins with one run. */
     @Test
     void aDeposedLeaderGivesNoBackup(@TempDir Path directory) throws IOException {
         JobWatch.Leader woken = new Leading() {
@@ -325,6 +324,7 @@ class FollowingSourcesTest {
         assertThat(ask(woken, "/api/runs.txt", directory).code()).isEqualTo(503);
     }
 
+    /** The log begins with one run. */
     private Reply ask(JobWatch.Leader leader, String uri, Path directory) throws IOException {
         if (log.snapshot().getForgettingsCount() == 0) {
             log.apply(RunLogChange.newBuilder()

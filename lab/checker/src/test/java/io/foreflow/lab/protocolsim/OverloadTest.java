@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that is behind must not be given more work for it. */
 class OverloadTest {
@@ -39,8 +40,20 @@ class OverloadTest {
 
     @Test
     void agentsStopDiallingAgainWhenEveryAnswerTakesSeconds() {
+        requireNoMoreDialling(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a handshake tells a slow controller from a dead connection",
+            withExceptions = AssertionError.class)
+    void soDoThoseWithNoTls() {
+        requireNoMoreDialling(false);
+    }
+
+    private void requireNoMoreDialling(boolean shakesHands) {
         world = new World(1, 1);
-        world.shakesHands = true;
+        world.shakesHands = shakesHands;
         ControllerMachine leader = world.startFor(5 * SECOND);
         List.copyOf(leader.lines).forEach(Line::close);
         world.weather.cast(SLOW_ANSWERS, 60 * SECOND);

@@ -196,6 +196,12 @@ class RandomNightsTest {
                 .isEmpty();
     }
 
+    @Test
+    @Tag("long")
+    void hardlyAnyOfThoseFailsAtAll() {
+        assertThat(NeverTried.FAILURES).hasSizeLessThanOrEqualTo(NeverTried.COUNT / 100);
+    }
+
     private static final class NeverTried {
         static final int COUNT = Integer.getInteger("nights", 2_000);
         static final List<Failure> FAILURES = playNewNights(COUNT);

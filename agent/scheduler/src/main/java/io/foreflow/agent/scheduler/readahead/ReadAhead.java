@@ -368,8 +368,7 @@ public final class ReadAhead {
         shuffle.isStartingOver = true;
         Chore walk = Chore.over(shuffle.outputs, (output, nowNanos) -> {
             inventory.unserve(output);
-            // What lingers for the last read's tasks may have left the cache since, and would cut the new runs into
-            // pieces.
+            // What lingers for the last read's tasks may have left the cache, and would cut the new runs up.
             cache.leave(output, 0, output.file.partitions(), started::get);
             cache.startOver(output, 0);
         });
