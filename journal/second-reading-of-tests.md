@@ -76,8 +76,8 @@ Another model that wrote none of the changes read the diff of tests and of the c
 | Test | What it no longer shows |
 |---|---|
 | The checker, on epochs | That no packet leaves on a deposed leader's word. A mark bears no epoch, so only the agent's deeds are judged by it, and packets by the fallback's limit |
-| `QuietConnectionsTest`, 100 MB behind an urgent job's 12 MB blocks | 6 s became 30. The test fails at 24 s and passes at 26, so that block really is later. Long blocks used to go around the gate's order, and now follow [its rule](../docs/internals/planning.md#no-connection-stays-quiet) |
-| `CrowdIT`, deleted | That 2,000 slow readers are all served by a real service, beside an agent with the shipped heap, and that frozen ones delay another job by 5 s at most. The agent holds none of their bytes now, but still schedules them. Crowds are left only in the scheduler's own tests, so **this one deserves a port** |
+| `QuietConnectionsTest`, 100 MB behind an urgent job's 12 MB blocks | 6 s became 30. The test fails at 24 s and passes at 26, so that block really is later. Long blocks used to go around the gate's order, and now follow [its rule](../docs/internals/planning.md#no-connection-stays-quiet). The 6 s have [since been restored](bugs/long-block-waits-behind-urgent-job.md) |
+| `CrowdIT`, deleted | That 2,000 slow readers are all served by a real service, beside an agent with the shipped heap, and that frozen ones delay another job by 5 s at most. The agent holds none of their bytes now, but still schedules them. Crowds are left only in the scheduler's own tests, so it deserved a port, which af31cf15 gave it |
 | `KernelQueueTest`, long blocks | The kernel may lead a reader by 96 MB, where it was 48. A stopped reader may delay the next by 2 s, where it was none, and memory is bounded in return |
 | `SimulationTest` and `ReadAheadTest`, on flash | That little is loaded. Each block now is, once. The limit of 3% on the makespan stands |
 | `ReadAheadTest`, `FetchesTest`, `PendingDropsTest` | Several measure the disk first, and drop only when memory is short. A local reducer's blocks are freed after 10 s, where it was 3. A long block no longer counts as read ahead. Drops are repeated fewer times |
@@ -126,7 +126,7 @@ The product passed each restored test unchanged.
 
 | Test | What had come to pass | Now |
 |---|---|---|
-| `RandomNightsTest`, expired holds | Any wait behind a connection excused an expiry, on seed 641177411905 too, whatever the links had been asked to carry | That seed has only its old excuse. Seed 920000019704 and those drawn anew are also excused where a link or a path had over 160 s of work, so **for new seeds it is still weaker.** 200 new nights pass |
+| `RandomNightsTest`, expired holds | Any wait behind a connection excused an expiry, on seed 641177411905 too, whatever the links had been asked to carry | That seed has only its old excuse. Seed 920000019704 and those drawn anew are also excused where a link or a path had over 160 s of work, so for new seeds it was still weaker. That excuse has since gone |
 | `GoingBackTest` | Three rows got a longer abandoned history, since a shorter one is now overwritten and not refused. The new test of that had one directory, where the rows had up to three | It has all three rows, and a job must run afterwards |
 | `SessionTest`, connections at rest | 20,000 became one, with no change of mode and no lapse | As before |
 | `PredictionTest`, `DiskGateTest` | "Nothing is announced" no longer saw blocks that are announced with no destination | They look at those too |
@@ -184,7 +184,7 @@ A fourth model that wrote none of the changes read the diff of tests and of the 
 | Test | What had come to pass | Now |
 |---|---|---|
 | `AgentProcess` | A new agent could go on saying that it does not answer, even beside a hung disk | The wait is gone, since the status server was mended. On two crowded cores, `HungDiskIT` passed twice and `AgentCommandIT` once |
-| `ChurnTest` | Its logs were in memory, so extra syncs for a join would cost nothing | The form on a real disk is back as a `long` test, and passed its one run. **CI runs only the other** |
+| `ChurnTest`, now `ChurnIT` | Its logs were in memory, so extra syncs for a join would cost nothing | The form on a real disk is back as a `long` test, and passed its one run. **CI runs only the other** |
 | The lab's `ExpiringMarks` | After any renewal it cleared every mark. The kernel clears only those that an agent has given | It does as the kernel does |
 
 ### Weaker
@@ -192,11 +192,11 @@ A fourth model that wrote none of the changes read the diff of tests and of the 
 | Test | What it no longer shows |
 |---|---|
 | `RunIT` | That a hook takes its marks off, since the forwarder ends them anyway. `PromptnessIT` shows that, and `MarkExpiryTest` shows that the kernel acts as the forwarder assumes. The latter needs root |
-| `RandomNightsTest`, seeds 700000006577 and 940000038909 | That none of Hadoop's holds reaches the last limit. None does, but the excuse for slow links would allow it |
+| `RandomNightsTest`, seeds 700000006577 and 940000038909 | That none of Hadoop's holds reaches the last limit. None does, but the excuse for slow links would have allowed it. **Since restored:** that excuse has gone |
 | `ObservationTest`, the trickle | That the whole day's wait is notable. It asks that of the one shuffle, which `VerdictTest` takes on to the verdict. No test goes from fetches to that verdict |
-| `DataNodeIT`, no look at the disk | It now lists the hook's calls, since the DataNode opens the block first. It would miss a look through one of Hadoop's own methods. Today the hook asks only for two paths, a length and a count |
+| `DataNodeIT`, no look at the disk | It now lists the hook's calls, since the DataNode opens the block first. It would miss a look through one of Hadoop's own methods. **Since restored** by `writesAndReadsAreToldOfWithNoLookAtTheirDisk` |
 | `MissingFilesIT`, a deleted directory | That a connection survives a deletion from before the request. It deletes during the hold, which is what is promised |
-| `MissingFilesIT`, a late look-up | That the client retries after an outage. The hook now tries again itself, and the fetch fails for good if the disk stays away |
+| `MissingFilesIT`, a late look-up | That the client retries after an outage. The hook now tries again itself, and the fetch fails for good if the disk stays away. The strict form is now an expected failure |
 | `BlockPagesTest` | Before Linux 6.5, that the first short range is read whole. From 6.5 it is stricter by a page |
 | `FaultyHostTest`, a renamed machine | That one with no token file runs on. Its token is now a void one |
 
@@ -239,3 +239,46 @@ The former judge missed four new planted faults, and this one notices them. It n
 | `hadoop` | 201 | 53 | 1,156 | 639 | 1,029 | 77 |
 
 **A hold whose disk is not known is still excused by either disk.** So is every table read. A stuck thread is still taken to wait for a disk. The other runs were not repeated.
+
+## After renewing marks by server, and following a machine's keys
+
+A fifth model that wrote none of the changes read the diff of tests from e1582b48 to 597a3090, and those of 74813056 and 92f9166d. Nobody else has read its own changes.
+
+### Eased, and made strict again
+
+| Test | What had come to pass | Now |
+|---|---|---|
+| `FetchMeterTest`, a leader that is told again | Its successor in `StoriesTest` passed though the leader was altered to count everything twice, because its agent kept as many spells as the leader | Its agent keeps 64, as a real one does. The altered leader then counts 17.6 s, and the real one 10 |
+| `TrialTest` | A new test overwrote that of MapReduce's two ids | It has both |
+| `RandomNightsTest`, new seeds | Any number of nights could fail at a stopped disk, since the test that allows none is expected to fail | At most 1% may, as before. 200 new nights pass |
+| `OverloadTest` | Its expected failure passed only once connections had a handshake | The form without one is back, and is still expected to fail |
+| `InstallFaultsIT` | It no longer looked at a trial's list of applications | It does |
+
+### Weaker
+
+| Test | What it no longer shows |
+|---|---|
+| `LostRosterTest`, a number that was taken | It was an expected failure that demanded no restart, and now demands one. `JoiningAgainIT` shows that the transfers come back |
+| `InstallFaultsIT` | That `pass-through` outlasts a move to a new cluster. `JoiningAgainIT` asserts that it ends |
+| `ChurnIT` | That no lease lapses under G1 and the quick compiler, which no controller ships with. Its load and limits stand. It [still failed once in 14 runs](bugs/churn-test-fails-on-two-cores.md) on two shared cores |
+| `AlertsIT` | That a long hold raises its alert while executors compete with the agent for cores |
+| `EstimateTest`, executors with two tasks | "Probably not" became "Cannot tell". It still forbids "Worth a trial", and a new row demands that from eight tasks |
+
+### As strict, or stricter
+
+| Tests | Change |
+|---|---|
+| `RandomNightsTest`'s fixed seeds, `OneHotDiskTest`, `QuietConnectionsTest`, `LapseTest` | Excuses have gone, or limits are lower |
+| `PausesTest`, `ExecutorsInPodsTest` | An expected failure each now passes with the same limits. The first has a new one for what is left |
+| `LargeStormIT`, a busy night | It is no longer expected to fail. The load generator changed, and not the product. It was not run for this reading |
+| `MarkExpiryTest` | It counts only TCP, so other packets cannot pass for a mark that stays |
+| `RunningHost` | It calls only a connection's first fetch held back, as the simulator does. **The real agent says so of all,** so that is tested less. The 169 tests on this host pass either way |
+| `JobSourceTest`, `CertificateChangeIT`, `SuccessionTest`, `ObservationTest`, `VerdictTest`, `FrameworkConfTest`, `StoredFormatsTest`, `WhereaboutsTest`, `RosterRulesTest`, and the hook's and the forwarder's | New names or wiring, or further assertions |
+
+### New tests on a crowded machine
+
+Those with real times, sockets or processes ran three or four times each, on two cores that another of them shared. None failed. `StoredTrustTest` also passed with the date 4,000 days ahead.
+`ChartIT` and `LargeRestoreIT` were only read. Reading found two hazards, and both are mended:
+
+- `HookedMarksTest` listened for datagrams on a port that the kernel had chosen for TCP. Each earlier test leaves a datagram socket open in the same range.
+- In `MissingFilesIT`, one lapse could put a late look-up's connection on the thread that a hung fetch had stopped.

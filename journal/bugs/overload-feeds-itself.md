@@ -13,6 +13,6 @@ Waiting longer whenever a new connection had not helped was tried first. Agents 
 
 It is still open behind relays, where a model that tested it counted 88 connections in 25 s, against 92 before. From reading, an agent waits 1.5 s for its relay's trunk, and a trunk is given up after 3 s of silence. No fix for that has been tried. `RelayTest.soDoesOneBehindARelay` is expected to fail.
 
-**Cost.** A leader whose troubles take turns keeps office for up to 10 s. A connection that dies between a slow handshake and its first prompt answer is replaced after up to 9 s, and not 2. Without TLS, which only loopback allows, or when answers take over 9 s, agents still dial again.
+**Cost.** A leader whose troubles take turns keeps office for up to 10 s. A connection that dies between a slow handshake and its first prompt answer is replaced after up to 9 s, and not 2. Without TLS, which only loopback allows, or when answers take over 9 s, agents still dial again. `OverloadTest.soDoThoseWithNoTls` is expected to fail.
 
 **Test.** `LateShardTest`, `OverloadTest`, whose simulated connections now take a round trip to open, and `RelayTest.anAgentKeepsItsConnectionToAControllerThatTakesSecondsOverEveryAnswer`, with real TLS.

@@ -519,7 +519,8 @@ class StoriesTest {
 
     @Test
     void aThousandSpellsThatAreToldAgainKeepTheirSum() {
-        Spells agents = Spells.keepingSum(256);
+        // An agent keeps fewer than the leader, so the two have moved them to different times.
+        Spells agents = Spells.keepingSum(64);
         ShuffleReport.Builder shuffle = fetched(TrafficCounts.newBuilder().setManagedBytes(600));
         for (int spell = 0; spell < 1000; spell++) {
             agents.add(nowMillis, nowMillis + 10);
