@@ -277,7 +277,7 @@ A fifth model that wrote none of the changes read the diff of tests from e1582b4
 
 ### New tests on a crowded machine
 
-Those with real times, sockets or processes ran three or four times each, on two cores that another of them shared. None failed. `StoredTrustTest` also passed with the date 4,000 days ahead.
+Those with real times, sockets or processes ran two to four times each, on two cores that another of them shared. None failed. `StoredTrustTest` also passed with the date 4,000 days ahead.
 `ChartIT` and `LargeRestoreIT` were only read. Reading found two hazards, and both are mended:
 
 - `HookedMarksTest` listened for datagrams on a port that the kernel had chosen for TCP. Each earlier test leaves a datagram socket open in the same range.
