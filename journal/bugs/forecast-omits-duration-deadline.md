@@ -6,6 +6,7 @@
 
 **Cause.** The forecast read only times of day from the rules.
 
-**Fix.** Once the job runs, the forecast counts the duration from its start. The first map output, from which the planner counts, is not stored, and cannot come sooner.
+**Fix.** While the job runs, the forecast counts the duration from its start. The first map output, from which the planner counts, is not stored, and cannot come sooner.
+At first it also judged ended jobs, and a model that tested this got a false alarm. A failed job is not judged either, since its retry's duration begins afresh.
 
-**Test.** `TimesOfNightTest.soIsOneThatOutlastsTheDurationInItsRule`.
+**Test.** `TimesOfNightTest.soIsOneThatOutlastsTheDurationInItsRule` and `aDurationIsNotJudgedOnceItsJobHasEnded`.

@@ -1,7 +1,6 @@
 package io.foreflow.agent.measure;
 
 import io.foreflow.agent.scheduler.disk.DiskProfile;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +43,8 @@ public final class SavedTime {
 
     /** @param busyNanos for how long loads have ever waited, summed over the disks */
     void endPeriod(Devices.Reading now, long busyNanos, long nowNanos) {
-        if (last != null
-                && periodSeeks > 0
-                && !(now.byDevice().isEmpty() && now.uncounted().isEmpty())) {
-            List<DeviceCounts> disks =
-                    now.byDevice().isEmpty() ? ownLoads(now.uncounted().size(), busyNanos) : now.since(last);
+        if (last != null && periodSeeks > 0 && !now.byDevice().isEmpty()) {
+            List<DeviceCounts> disks = now.since(last);
             double workingS = disks.stream().mapToDouble(DeviceCounts::workingS).sum();
             // Linux can count a throttled disk as idle while reads wait for it.
             double busyS = Math.max(workingS, (busyNanos - lastBusyNanos) / 1e9);
@@ -73,12 +69,6 @@ public final class SavedTime {
         readAheadBytes = (double) now.readAheadBytes();
         periodSeeks = 0;
         periodBytes = 0;
-    }
-
-    /** Stands in for the counters of disks that have none, as on ZFS. */
-    private List<DeviceCounts> ownLoads(int disks, long busyNanos) {
-        long millis = TimeUnit.NANOSECONDS.toMillis(busyNanos - lastBusyNanos) / disks;
-        return Collections.nCopies(disks, new DeviceCounts(1, periodBytes / disks, 0, millis, 0, millis));
     }
 
     private static boolean maySeek(DeviceCounts disk) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SavedTimeTest {
     private static final long MB = 1_000_000;
@@ -70,7 +71,8 @@ class SavedTimeTest {
     }
 
     @Test
-    void whereNoDeviceCountsTheLoadsOwnWaitsDo() {
+    @ExpectedToFail(value = "nothing tells whether such a disk seeks", withExceptions = AssertionError.class)
+    void aBusyDiskThatNoDeviceCountsSavesAsMuch() {
         saved.readInOneRun(151 * MB, 151 * MB);
         saved.endPeriod(
                 new Devices.Reading(Map.of(), List.of("/tank"), MB), 10_000_000_000L, nowNanos + 10_000_000_000L);

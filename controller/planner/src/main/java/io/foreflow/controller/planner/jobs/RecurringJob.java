@@ -182,4 +182,10 @@ final class RecurringJob {
                                 .mapToDouble(step -> step.getLeadSeconds() + step.getFetchSeconds())
                                 .sum());
     }
+
+    /** A run that ends in under a fifth of the usual time is other work. */
+    boolean mayBeRenamedTo(JobRun run) {
+        return run.getUser().equals(newest().getUser())
+                && (run.getEndMillis() == 0 || (run.getEndMillis() - run.getStartMillis()) / 1e3 >= tookSeconds / 5);
+    }
 }

@@ -92,7 +92,7 @@ final class Tonight {
         double chainSeconds;
         /** The time of day by which its own rule wants it over, or infinity. */
         double deadlineSeconds;
-        /** That, or the end of the duration in its rule once it runs. */
+        /** That, or the end of the duration in its rule while it runs. */
         double atRiskSeconds;
         /** When it must end, for its own deadline and those of the jobs after it. */
         double dueSeconds;
@@ -170,8 +170,10 @@ final class Tonight {
             Part part = parts.get(i);
             Optional<Deadline> deadline = deadlines.apply(part.sample());
             part.deadlineSeconds = deadlineSeconds(part, deadline.flatMap(Deadline::timeOfDay));
-            part.atRiskSeconds =
-                    part.run.flatMap(run -> endOfAllowance(run, deadline)).orElse(part.deadlineSeconds);
+            part.atRiskSeconds = part.run
+                    .filter(run -> run.getEndMillis() == 0)
+                    .flatMap(run -> endOfAllowance(run, deadline))
+                    .orElse(part.deadlineSeconds);
             part.isPassed = successors(part).anyMatch(next -> next.run
                     .map(run -> secondsTo(run.getStartMillis()) >= part.readySeconds)
                     .orElse(next.isPassed));
@@ -269,9 +271,11 @@ final class Tonight {
             JobRun probe = JobRun.newBuilder()
                     .setStartMillis(millisAt(part.readySeconds))
                     .build();
-            part.run = Stream.concat(Stream.ofNullable(unknown.lower(probe)), Stream.ofNullable(unknown.ceiling(probe)))
-                    .filter(run -> run.getUser().equals(part.job.newest().getUser()))
-                    .filter(run -> off.applyAsDouble(run) <= routine.lagSeconds)
+            part.run = Stream.of(unknown.headSet(probe, false).descendingSet(), unknown.tailSet(probe, true))
+                    .flatMap(side -> side.stream()
+                            .takeWhile(run -> off.applyAsDouble(run) <= routine.lagSeconds)
+                            .filter(part.job::mayBeRenamedTo)
+                            .limit(1))
                     .min(Comparator.comparingDouble(off));
             part.isReplaced = part.run.map(unknown::remove).orElse(false);
         }

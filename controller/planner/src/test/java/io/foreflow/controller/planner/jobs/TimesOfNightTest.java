@@ -419,11 +419,45 @@ class TimesOfNightTest {
                         .setId("2")
                         .setName("select")
                         .setUser(user)
-                        .setStartMillis(millis(TWO_AM) + 300)
-                        .setEndMillis(millis(TWO_AM) + 60_000))
+                        .setStartMillis(millis(TWO_AM) + 300))
                 .build());
 
         assertDue(foresight(TWO_AM.plusMinutes(10)).forecast(), TWO_AM.plusMinutes(65));
+    }
+
+    @Test
+    void aDurationIsNotJudgedOnceItsJobHasEnded() {
+        nightly("ledger", TWO_AM, 50);
+        ran("ledger", TWO_AM, 50);
+        deadline("20m");
+
+        assertThat(foresight(TWO_AM.plusHours(1)).forecast().atRisk()).isEmpty();
+    }
+
+    @Test
+    void aShortQueryIsNotTakenForItsUsersLongJob() {
+        nightly("ledger", TWO_AM, 60);
+        deadline("03:05");
+        ran("select", TWO_AM, 2);
+
+        assertDue(foresight(TWO_AM.plusMinutes(10)).forecast(), TWO_AM.plusMinutes(65));
+    }
+
+    @Test
+    void anotherUsersQueryHidesNoRenamedJob() {
+        nightly("ledger", TWO_AM, 60);
+        deadline("03:05");
+        log.apply(RunLogChange.newBuilder()
+                .addRuns(JobRun.newBuilder()
+                        .setId("2")
+                        .setName("select")
+                        .setUser("ana")
+                        .setStartMillis(millis(TWO_AM) + 100)
+                        .setEndMillis(millis(TWO_AM.plusHours(1))))
+                .build());
+        ran("accounts", TWO_AM.plusNanos(200_000_000), 60);
+
+        assertThat(foresight(TWO_AM.plusHours(2)).forecast().atRisk()).isEmpty();
     }
 
     @Test
