@@ -150,9 +150,27 @@ The same two commands ran without the night, on a fresh machine of the same size
 
 By the medians, the agent uses 14% more processor time for small blocks, and a single fetch's p99 is 17% longer. No other cost shows, but the job's runs differ too much to rule out one of a tenth.
 
+## Leases, and the limit on a plan's shuffles
+
+    ./foreflow bench storm --reducers-per-s 480 --repeat 3 --fault kill --spread 1s
+
+The first commit is the earliest whose load generator does not stall. All six runs were valid.
+
+| | 2edad8c6 | 5c6ac8ad |
+|---|---|---|
+| A fetch is answered before the kill, p99 in ms | 24.1, 22.2, 21.5 | 22.7, 21.7, 22.1 |
+| A reducer is placed before the kill, p99 in ms | 28.1, 25.8, 23.3 | 24.0, 22.1, 25.6 |
+| All have fallen back, in ms | 160, 153, 155 | 155, 155, 155 |
+| All is placed again, in ms | 402, 383, 378 | 397, **419**, 362 |
+| Lapses that no fault explains | 0, 0, 0 | 0, 0, 0 |
+| The busiest link over the least possible, with the kill | 1.006, 1.005, 1.007 | 1.006, **1.010**, 1.003 |
+| The leader's busy cores | 2.71, 2.63, 2.54 | 2.79, 2.46, 2.57 |
+
+No cost shows.
+
 ## Not measured
 
-- Anything after 9a72531b, tables and MapReduce after 907b1219, and large blocks after 06b4b48c.
+- Fetches after 9a72531b, leases after 5c6ac8ad, tables and MapReduce after 907b1219, and large blocks after 06b4b48c.
 - Fetches with marks.
 - The night with tables at its full size, where the disks set the pace, and simulated nights of 240 hosts or more.
 - Tez, the demo, and MapReduce on an idle machine or with small blocks.

@@ -10,7 +10,7 @@ Five others tested the fixes that followed, and made 25 finds, nearly all of whi
 
 Three more tested commit e1582b48: one kept a second record, one tested the core, and one the operator's tools and their answers. They made 2, 9 and 7 finds, and four of their leads proved true.
 The worst gave [other maps' bytes to a Hadoop reducer](bugs/later-maps-overtake-handlers-error.md), as 0.3.0 does.
-Tests of the next fixes made two finds in marks and office, and seven in joining. Those fixes had caused six.
+Five models tested the next fixes, and made 17 finds: three in marks and office, seven in joining, one in the scheduler, and six in answers and shut-outs. Those fixes had caused eleven.
 
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
@@ -87,6 +87,9 @@ At e1582b48, six runs had 26,211 requests, 184,005 blocks and 135 faults of 23 k
 That tester's checker noticed 24 of 24 planted errors, and covers 21 promises, mostly in part. Apart from its two finds, every request ended, and none failed without a fault of its own server, link or disk.
 34 new leaders had every transfer that was due, and no client waited over 5 s at idle disks. It excuses wrong blocks behind a server's own error, which the plain twins had too, and marks that a client's reset echoes.
 
+Another model ran that checker at f8b1bdc5 with encryption, and at aa87e7a2 and 5c6ac8ad with joined hosts: 26,324 requests, 193,748 blocks and 113 faults. No block was wrong, but **the checker passed none of the three.**
+It named 18 failed Spark fetches. Five were of a fault of plain Spark 4 under TLS, eight came with deleted files, and five were not examined. The last run stalled for 40 s on the busy machine, and had a failover of 1.1 s.
+
 ## Corrupt blocks
 
 [An earlier run](auditing-the-hook.md) had I/O errors and corrupt blocks, and its disk was blamed. One second of failed writes gave corrupt blocks and aborted jobs without Foreflow too: in 2 of 3 plain runs, and 2 of 2 hooked ones.
@@ -107,6 +110,11 @@ None of these has been shown to be a bug, or ruled out.
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
+| With 85 s of work, a disk's rate halves after a minute | Seen, also at e1582b48 |
+| After a burst of 100,000 requests, running fetches can stay unmarked | Seen |
+| After a change of authority among controllers of two releases, a partly cut-off one led for 8 s | Seen twice |
+| The leader parses certificates for every question about the roster | Read |
+| Beyond 8,192 shuffles, a plan keeps the largest whatever their priority | Read |
 | Not all of thousands of slow readers count as marked: 1,897 of 2,003, and 3,501 of 6,000 | Seen twice |
 | With eight earlier holders of each number, a roster of 2,400 hosts may not fit the frame in which an agent gives it back | Read |
 | `handover.json` has no date, so a much later start may announce blocks that were read long ago | Read |
@@ -126,7 +134,7 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 | The core | The limits of 8 and 48 MiB, exceptions in the planner, restoring large snapshots, and memory at 2,400 hosts |
 | The connectors | Kerberos, and Log4j 1 |
 | The operator's tools | Mixed releases of reporters, `doctor`'s fixes for switches, `explain`'s times against MapReduce's own, and Kubernetes with jobs |
-| The fixes | No record of clients' requests has been checked since 6c90e239, and no second model has tested the fixes after 6bbe1522. Silent relays, a full ledger, a woken leader, overload and the new limits on memory were tested only by their authors. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
+| The fixes | No second model has tested the fixes after 87c7ea47. Those to second reads, long blocks and pauses on ZFS were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:
 

@@ -49,7 +49,7 @@ final class SavingWords {
                     + " at the disks, but the lengths of the nights do not bear such estimates out." + gap;
         } else if (time.seconds() < 1) {
             return "Saved: nothing at the disks, since they were not kept busy by seeks that Foreflow could spare them."
-                    + " It cannot tell for those whose reads Linux does not count, as on ZFS." + gap;
+                    + " That is not known of disks whose reads Linux does not count, as on ZFS." + gap;
         }
         return "Saved: about " + span(time.seconds()) + ", between " + span(time.leastSeconds()) + " and "
                 + span(time.mostSeconds()) + "." + gap
