@@ -21,8 +21,12 @@ public final class Overload {
     /** A disk that has been slow for fewer may yet have had the time for its oldest fetches. */
     private static final int SLOW_LOOKS = 55;
 
+    /** A disk that has given nothing for this long is not at work. */
+    private static final long STILL_NANOS = 3_000_000_000L;
+
     private final DiskGate gate;
     private final long seekBytes;
+    private final Arrears arrears = new Arrears();
     private double bestBytesPerSecond;
     private double workNanos;
     private boolean wasSwamped;
@@ -58,6 +62,11 @@ public final class Overload {
             wasSwamped = true;
             swampedNanos = nowNanos;
         }
+        arrears.look(
+                gate.queue.misses.bytes(seekBytes) + gate.queue.flowingBytes,
+                gate.queue.misses.goneBytes(seekBytes) - gate.queue.flowingBytes,
+                isAwaited && !isOverfull && !gate.hasGivenNothing(STILL_NANOS, nowNanos),
+                nowNanos);
     }
 
     public boolean keeps(Read read, long nowNanos) {
@@ -65,10 +74,8 @@ public final class Overload {
             // It would stop the server's thread, which other fetches share.
             return true;
         }
-        return !read.connection.isStuck(nowNanos)
-                && workNanos >= LITTLE_NANOS
-                && wasSwamped
-                && swampedNanos - read.arrivedNanos >= 0;
+        boolean isSwamped = workNanos >= LITTLE_NANOS && wasSwamped && swampedNanos - read.arrivedNanos >= 0;
+        return !read.connection.isStuck(nowNanos) && (isSwamped || arrears.isBehind(read.arrivedNanos, LITTLE_NANOS));
     }
 
     private double leastNanosFor(long bytes, long seeks) {

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** A disk is asked for a minute's work or more at once. */
 class SwampedDiskTest {
@@ -134,6 +136,26 @@ class SwampedDiskTest {
         host.run(59.9);
 
         assertThat(pulls).allMatch(Pull::isReleased);
+    }
+
+    /** Only the last 5 s of work may go without a turn. */
+    @CartesianTest
+    void aBacklogOfOverAMinuteStillGoesInTurns(
+            @Values(ints = {20, 40, 80, 120, 200}) int megabytesPerSecond,
+            @Values(ints = {62, 66, 70, 85, 100}) int backlogSeconds) {
+        host.memoryBytes = 0;
+        host.disks.of(0).bytesPerSecond = megabytesPerSecond * MB;
+        // With its seek, each block takes a tenth of a second.
+        ask(backlogSeconds, 10, megabytesPerSecond * MB * 92 / 1000);
+
+        while (host.nowNanos < 99 * RunningHost.SECOND) {
+            host.run(0.1);
+            long held = pulls.stream().filter(pull -> !pull.isReleased()).count();
+            assertThat(host.readers.stream().mapToInt(Reader::openFetches).sum() - held)
+                    .as("blocks at the server after %d s", host.nowNanos / RunningHost.SECOND)
+                    .isLessThanOrEqualTo(55);
+        }
+        assertThat(host.runUntil(host::areAllDone, 10)).isTrue();
     }
 
     private void letGo(Pull pull) {
