@@ -10,7 +10,7 @@ Five others tested the fixes that followed, and made 25 finds, nearly all of whi
 
 Three more tested commit e1582b48: one kept a second record, one tested the core, and one the operator's tools and their answers. They made 2, 9 and 7 finds, and four of their leads proved true.
 The worst gave [other maps' bytes to a Hadoop reducer](bugs/later-maps-overtake-handlers-error.md), as 0.3.0 does.
-Five models tested the next fixes, and made 17 finds: three in marks and office, seven in joining, one in the scheduler, and six in answers and shut-outs. Those fixes had caused eleven.
+Five models tested the next fixes, and made 18 finds: three in marks and office, seven in joining, one in the scheduler, and seven in answers, shut-outs and addresses. Those fixes had caused eleven.
 
 [The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
 
@@ -71,7 +71,7 @@ Each was run once.
 - Directories of 32c34be. A lone replica's needs the `replica recover` that it names.
 - Twelve of `doctor`'s fixes, as printed.
 - `install` beside a real NodeManager and DataNode, and an upgrade from 0.3.0 and back under MapReduce jobs.
-- `explain`'s bytes, against Hadoop's counters for six jobs and Spark's for five.
+- `explain`'s bytes, against Hadoop's counters for six jobs and Spark's for five. For one MapReduce job it gave 0.3 s of fetching, where the fetchers' 0.66 s include connecting.
 - Snapshots that 32c34be and 9b87c53a wrote, by their counts of 800,000 transfers.
 - `up` with Hadoop, a priority both ways round, and two equal tenants, which ended within 5%.
 - The range of the time saved on a spindle: 17 to 270 s, for 32 s measured.
@@ -110,7 +110,7 @@ None of these has been shown to be a bug, or ruled out.
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
-| With 85 s of work, a disk's rate halves after a minute | Seen, also at e1582b48 |
+| `HadoopIT`'s trickle took 31 s, where 18 are allowed. That was Hadoop 3.5 with no TLS, and the cause is not known | Seen once, on two cores of a busy machine |
 | After a burst of 100,000 requests, running fetches can stay unmarked | Seen |
 | After a change of authority among controllers of two releases, a partly cut-off one led for 8 s | Seen twice |
 | The leader parses certificates for every question about the roster | Read |
@@ -133,8 +133,8 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 |---|---|
 | The core | The limits of 8 and 48 MiB, exceptions in the planner, restoring large snapshots, and memory at 2,400 hosts |
 | The connectors | Kerberos, and Log4j 1 |
-| The operator's tools | Mixed releases of reporters, `doctor`'s fixes for switches, `explain`'s times against MapReduce's own, and Kubernetes with jobs |
-| The fixes | No second model has tested the fixes after 87c7ea47. Those to second reads, long blocks and pauses on ZFS were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
+| The operator's tools | Mixed releases of reporters, `doctor`'s fixes for switches, and Kubernetes with jobs |
+| The fixes | No second model has tested the fixes after 87c7ea47. Those to second reads, long blocks, pauses on ZFS, `verdict`, backups and the limit on a plan were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:
 

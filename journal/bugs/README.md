@@ -528,6 +528,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A long block waited half a minute behind a more urgent job](long-block-waits-behind-urgent-job.md)
 - [Blocks behind a stopped one made a healthy disk seem hung](queued-blocks-make-disk-seem-hung.md)
 - [A shuffle's second read was slower than with Foreflow off](second-read-slower-than-plain.md)
+- [A backlogged disk got all of its fetches at 59 s](backlogged-disk-dumped-at-a-minute.md)
 
 ### Finding and following fetches
 

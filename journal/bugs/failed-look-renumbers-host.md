@@ -11,4 +11,6 @@ A model that tested this fix showed the same with a second card that has the def
 
 **Cost.** A true move is listed a question or two later. A host whose rack is no longer named anywhere keeps it, until its address changes or it is given `/default-rack`.
 
-**Test.** `WhereaboutsTest`.
+**Open.** A third model lost the address six times, 2.5 s apart. Two outages with one answer between them pass that rule. Comparing with the address of the answered connection has not been tried.
+
+**Test.** `WhereaboutsTest`, with an expected failure for what is open.

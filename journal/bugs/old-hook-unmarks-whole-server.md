@@ -10,4 +10,4 @@
 
 **Cost.** With that hook, a server whose time has once ended still gets no new marks until the thread returns.
 
-**Test.** `HookedMarksTest.aMarkThatStaysOnAnIdleSocketCostsTheOthersNothing`.
+**Test.** `HookedMarksTest.aMarkThatStaysOnAnIdleSocketCostsTheOthersNothing`. `norDoesItCostALaterConnectionItsMark` shows the cost, and is expected to fail.

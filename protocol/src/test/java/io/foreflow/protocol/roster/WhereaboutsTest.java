@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 127.1 stands for a machine's name that its own /etc/hosts maps to loopback. */
 class WhereaboutsTest {
@@ -71,6 +72,22 @@ class WhereaboutsTest {
         whereabouts.leaderAnswered();
         whereabouts.look("127.1", Roster.EMPTY);
         assertThat(whereabouts.confirmed()).map(Place::address).contains("192.0.2.7");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it does not know by which address the leader answered",
+            withExceptions = AssertionError.class)
+    void norIsOneThatWasFoundInTwoOutagesWithAnAnswerBetweenThem() throws IOException {
+        Whereabouts whereabouts = under("127.1");
+        List<String> secondCard = addresses;
+        whereabouts.look("127.1", listing("192.0.2.7"));
+        addresses = List.of("192.0.2.7");
+        whereabouts.leaderAnswered();
+        addresses = secondCard;
+        whereabouts.look("127.1", listing("192.0.2.7"));
+
+        assertThat(whereabouts.confirmed()).isEmpty();
     }
 
     private static Roster listing(String address) {

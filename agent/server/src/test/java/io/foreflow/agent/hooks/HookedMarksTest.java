@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steers a real connection, whose server's end stands for one in a hooked server. */
 class HookedMarksTest {
@@ -146,6 +147,22 @@ class HookedMarksTest {
 
         assertThat(server.marks).containsExactly(ITS_MARK, ITS_MARK, 0);
         assertThat(takeRenewedMillis()).containsOnly(60);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a port whose time has ended waits for every old mark",
+            withExceptions = AssertionError.class)
+    void norDoesItCostALaterConnectionItsMark() {
+        steerConfirmed(1);
+        host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, Steering.HASHED, 0));
+        host.timers.passMillis(500);
+
+        server.agent.connected(2, "toy", local, remote);
+        server.fetch(2, "app", 1);
+        host.session.actions().steer(host.fetches.get(1), SECOND_SPINE);
+
+        assertThat(server.marks).endsWith(ITS_MARK);
     }
 
     @Test
