@@ -134,6 +134,7 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 | The core | The limits of 8 and 48 MiB, exceptions in the planner, restoring large snapshots, and memory at 2,400 hosts |
 | The connectors | Kerberos, and Log4j 1 |
 | The operator's tools | Mixed releases of reporters, `doctor`'s fixes for switches, and Kubernetes with jobs |
+| The long suites | Each has passed once since e1582b48, but not on one commit. `LargeStormIT` and `RandomNightsTest`'s long tests were not run |
 | The fixes | No second model has tested the fixes after 87c7ea47. Those to second reads, long blocks, pauses on ZFS, `verdict`, backups and the limit on a plan were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:

@@ -607,6 +607,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A relay that repeated an old frame or nonce was never left](repeating-relay-never-left.md)
 - [Very many shuffles made every plan late](many-shuffles-make-planner-late.md)
 - [The storm benchmark's own stalls ended leases and made its tails](storm-generator-stalls.md)
+- [A deleted shuffle takes a controller past 1 GB](ended-shuffle-passes-a-gigabyte.md)
 
 ### Joining and access
 
@@ -661,6 +662,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A machine that 0.3.0 had shut out returned under its earlier name](old-shut-out-returns.md)
 - [Shutting out a passing name ended a serving host](shutting-out-old-name-ends-host.md)
 - [The mode of a trial with a topology file lasted into the next cluster](topology-trial-keeps-mode.md)
+- [A host of 0.3.0 gives back no operator's shut-out](old-host-returns-no-operators-shut-out.md)
 
 ### Forecasts and reports
 
