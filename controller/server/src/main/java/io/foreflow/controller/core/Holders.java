@@ -32,6 +32,7 @@ final class Holders {
     /** Those of this term, which the ledger may not have yet. */
     private final Map<Integer, Join> admitted = new HashMap<>();
 
+    private final Map<Long, Integer> lastHostsByHome = new HashMap<>();
     private final Map<Integer, Long> loggedIncarnations = new HashMap<>();
 
     /** It goes by sessions alone, since the copy's greetings are no sign of the holder's life. */
@@ -48,13 +49,12 @@ final class Holders {
     }
 
     void check(long nowNanos) {
-        absence.check(nowNanos, hasSession, host -> {});
+        absence.check(nowNanos, hasSession);
     }
 
     /** Makes the joiner the host's holder, or else returns why not. */
     Optional<String> admitOrObject(int host, Join join) {
-        Optional<String> objection = Optional.ofNullable(admitted.get(host))
-                .or(() -> ledger.holderOf(host))
+        Optional<String> objection = holderOf(host)
                 .filter(holder -> keeps(host, holder, join))
                 .map(holder ->
                         "the agent at %s has the key of agent%d, which was last at %s. It gets no lease until that one is gone. A copy of a machine needs a name and a key of its own"
@@ -64,6 +64,7 @@ final class Holders {
                                         holder.getMachine().getAddress()));
         if (objection.isEmpty()) {
             admitted.put(host, join);
+            lastHostsByHome.put(join.getMachine().getHome(), host);
             absence.heard(host);
         } else if (!Objects.equals(loggedIncarnations.put(host, join.getIncarnation()), join.getIncarnation())) {
             LOG.warn("Two agents speak for one host: {}", objection.get());
@@ -80,13 +81,36 @@ final class Holders {
         Join.Builder holder = Objects.requireNonNull(admitted.get(host)).toBuilder()
                 .clearCommitted()
                 .clearAcknowledgedEnd();
-        if (isRenamed) {
-            holder.clearMachine();
-        } else {
-            holder.getMachineBuilder().setDeparted(true);
-        }
+        holder.getMachineBuilder().setDeparted(true).setRenamed(isRenamed);
         admitted.put(host, holder.build());
         return holder.build();
+    }
+
+    /**
+     * Whether the host's holder is known to have left it: it has said so, no key may speak as the host, or its machine has joined
+     * under another name. Its transfers would count twice, since the machine announces them under its next number.
+     */
+    boolean isAbandoned(int host) {
+        if (hasSession.test(host)) {
+            return false;
+        }
+        Machine held = holderOf(host).map(Join::getMachine).orElse(Machine.getDefaultInstance());
+        return held.getRenamed()
+                || listed(host).filter(entry -> entry.getKeyDigest().isEmpty()).isPresent()
+                || Optional.ofNullable(lastHostsByHome.get(held.getHome()))
+                        .filter(last -> last != host)
+                        .flatMap(this::listed)
+                        .filter(next -> next.getOtherKeyDigestsList().contains(held.getKeyDigest()))
+                        .isPresent();
+    }
+
+    private Optional<Join> holderOf(int host) {
+        return Optional.ofNullable(admitted.get(host)).or(() -> ledger.holderOf(host));
+    }
+
+    private Optional<Member> listed(int host) {
+        List<Member> members = ledger.roster().members();
+        return host < members.size() ? Optional.of(members.get(host)) : Optional.empty();
     }
 
     /** A machine that has run beside the holder is not its reboot. */
@@ -103,7 +127,8 @@ final class Holders {
         Machine held = holder.getMachine();
         Machine other = joiner.getMachine();
         if (holder.getIncarnation() == joiner.getIncarnation()
-                || held.getAddress().isEmpty()) {
+                || held.getAddress().isEmpty()
+                || held.getRenamed()) {
             return false;
         } else if (hasSession.test(host)) {
             return true;
@@ -127,10 +152,10 @@ final class Holders {
 
     /** Whether the roster has given the number to another key, as for a machine that was retired and replaced. */
     private boolean hasLostKey(int host, Machine held) {
-        List<Member> members = ledger.roster().members();
         return !held.getKeyDigest().isEmpty()
-                && host < members.size()
-                && !members.get(host).getKeyDigest().equals(held.getKeyDigest());
+                && listed(host)
+                        .filter(entry -> !entry.getKeyDigest().equals(held.getKeyDigest()))
+                        .isPresent();
     }
 
     /**

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,7 +94,7 @@ final class LeaderLoop {
         }
         // A leader that cannot serve would take its own trouble for the silence of every host.
         if (maySteer(nowNanos) && !watchdog.isStalled()) {
-            silence.check(nowNanos, this::isPresent, host -> giveUpOn(host, nowNanos));
+            silence.check(nowNanos, this::isPresent, this::hasGone, host -> giveUpOn(host, nowNanos));
             holders.check(nowNanos);
             rollCall.check(nowNanos);
         }
@@ -251,6 +252,14 @@ final class LeaderLoop {
         return watchdog.isReached(host) || hasSession(host);
     }
 
+    /** A report that was still on its way to the ledger or the planner would outlast the cancellation. */
+    private boolean hasGone(int host) {
+        return holders.isAbandoned(host)
+                && Stream.concat(owed.stream().map(Owed::report), forPlanner.stream())
+                        .map(PeerEvent::session)
+                        .noneMatch(session -> session.isAgent() && session.host() == host);
+    }
+
     private boolean hasSession(int host) {
         return sessionTable.currentOf(new NodeId(NodeId.Role.AGENT, host)).isPresent();
     }
@@ -260,12 +269,21 @@ final class LeaderLoop {
             planning.gaveUpOn(host, nowNanos);
         }
         Book book = ledger.bookOf(host);
-        history.record("agent_silent", "term", term.number, "host", host, "incarnation", book.incarnation());
+        boolean hasGone = holders.isAbandoned(host);
+        history.record(
+                hasGone ? "agent_gone" : "agent_silent",
+                "term",
+                term.number,
+                "host",
+                host,
+                "incarnation",
+                book.incarnation());
         if (book.transfers().size() > 0) {
             LOG.warn(
-                    "Cancelling {} transfers of agent{}, which has been silent",
+                    "Cancelling {} transfers of agent{}, which has {}",
                     book.transfers().size(),
-                    host);
+                    host,
+                    hasGone ? "left that number" : "been silent");
             Change.Builder change = Change.newBuilder().setHost(host).setIncarnation(book.incarnation());
             proposals.add(change.setSilent(true), committed -> {}, nowNanos);
         }

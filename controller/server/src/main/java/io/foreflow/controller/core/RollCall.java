@@ -57,7 +57,7 @@ final class RollCall {
 
     /** Call it only while hosts could be heard. */
     void check(long nowNanos) {
-        unlisted.check(nowNanos, all -> false, all -> {});
+        unlisted.check(nowNanos, all -> false);
     }
 
     /** Call before the join is proposed. A host that was given up may be the first to show a loss. */

@@ -32,14 +32,21 @@ final class SilenceWatch {
         return silentChecks[host];
     }
 
-    /** Names a host once for each silence. */
-    void check(long nowNanos, IntPredicate isPresent, IntConsumer silent) {
+    void check(long nowNanos, IntPredicate isPresent) {
+        check(nowNanos, isPresent, host -> false, host -> {});
+    }
+
+    /** Names a host once for each silence, and at once if it is known to have gone. */
+    void check(long nowNanos, IntPredicate isPresent, IntPredicate hasGone, IntConsumer silent) {
         if (nowNanos - checkedNanos < TimeUnit.SECONDS.toNanos(1)) {
             return;
         }
         checkedNanos = nowNanos;
         for (int host = 0; host < silentChecks.length; host++) {
-            if (isPresent.test(host)) {
+            if (silentChecks[host] <= LIMIT_SECONDS && hasGone.test(host)) {
+                silentChecks[host] = LIMIT_SECONDS + 1;
+                silent.accept(host);
+            } else if (isPresent.test(host)) {
                 heard(host);
             } else if (++silentChecks[host] == LIMIT_SECONDS + 1) {
                 // The first check may come just after the silence began.
