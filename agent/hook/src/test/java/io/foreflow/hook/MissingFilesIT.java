@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Orders;
+import io.foreflow.hook.rig.Host;
 import io.foreflow.hook.rig.Line;
 import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.MockAgent.Event;
@@ -35,6 +36,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MissingFilesIT extends OnHost {
     /** By then a held request has been looked up, or its look-up counts as late. */
     private static final int LOOKED_UP_MILLIS = 250;
+
+    private static final int TRIES_MAX = 20;
 
     private static final Map<String, String> ONE_RETRY =
             Map.of("spark.shuffle.io.retryWait", "1s", "spark.shuffle.io.maxRetries", "1");
@@ -177,20 +180,21 @@ class MissingFilesIT extends OnHost {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLookUpThatWasLateAndFailedIsTriedAgainAndClosesNoConnection(boolean diskReturns) throws Exception {
-        host.start(Line.SPARK_4, Map.of("spark.shuffle.io.retryWait", diskReturns ? "20s" : "1s"));
+        startWithThreadsToSpare(Map.of("spark.shuffle.io.retryWait", diskReturns ? "20s" : "1s"));
         Shuffle healthy = host.shuffle(1, 3, 1, 1000);
         Shuffle later = host.shuffle(2, 3, 1, 1000);
         MockAgent agent = host.agent();
         Reducer reducer = host.reducer();
         stopLookUps(agent);
 
-        Fetch fetch = healthy.fetch(reducer, 0);
-        agent.orders().release(agent.awaitHeard("asked", 4).get(3).number(0), Orders.ALL);
+        Fetch fetch = asked(agent, () -> healthy.fetch(reducer, 0));
+        releaseLatest(agent);
 
         fetch.awaitEveryByte();
-        Fetch late = held(agent, () -> later.fetchToDisk(reducer, 0));
+        // No look-up comes before the release, so the hook cannot tell this from a move during the hold.
         Path directory = later.file(0, "data").getParent();
         Path away = Files.move(directory, home.resolve("away"));
+        Fetch late = held(agent, () -> later.fetchToDisk(reducer, 0));
         releaseLatest(agent);
         if (diskReturns) {
             Thread.sleep(500);
@@ -268,13 +272,19 @@ class MissingFilesIT extends OnHost {
             value = "a late look-up cannot tell that the disk was there for the request",
             withExceptions = AssertionError.class)
     void norIsOneWhoseLookUpWasLateAndWhoseDiskStaysAway() throws Exception {
-        Shuffle shuffle = host.start(Line.SPARK_4, ONE_RETRY).shuffle(1, 1, 1, 1000);
+        Shuffle shuffle = startWithThreadsToSpare(ONE_RETRY).shuffle(1, 1, 1, 1000);
         MockAgent agent = host.agent();
-        // Connections get the two threads in turn, so a lapse that lets the hung fetch go spares this one.
         Reducer reducer = host.reducer();
         stopLookUps(agent);
 
         assertSurvivesAnOutage(held(agent, () -> shuffle.fetch(reducer, 0)), agent);
+    }
+
+    /** Connections get threads in turn, so a lapse that lets a hung fetch go stops no other connection. */
+    private Host startWithThreadsToSpare(Map<String, String> others) throws Exception {
+        Map<String, String> settings = new HashMap<>(others);
+        settings.put("spark.shuffle.io.serverThreads", Integer.toString(TRIES_MAX + 2));
+        return host.start(Line.SPARK_4, settings);
     }
 
     /** Opening a pipe that nobody writes waits as a hung disk does. */
@@ -287,17 +297,29 @@ class MissingFilesIT extends OnHost {
 
     /** Returns once the fetch has been held for a while. It asks again if a busy machine has made the lease lapse. */
     private static Fetch held(MockAgent agent, Callable<Fetch> ask) throws Exception {
-        for (int lapses = 0; lapses < 20; lapses++) {
+        for (int tries = 0; tries < TRIES_MAX; tries++) {
             int before = agent.heard("asked").size();
-            Fetch fetch = ask.call();
-            Event asked = agent.awaitHeard("asked", before + 1).get(before);
+            Fetch fetch = asked(agent, ask);
+            Event asked = agent.heard("asked").get(before);
             Thread.sleep(LOOKED_UP_MILLIS);
+            // An agent that is late to renew is late to read too. The answer follows all that the hook has told.
+            int probes = agent.heard("probed").size();
+            agent.orders().probe();
+            agent.awaitHeard("probed", probes + 1);
             if (asked.fields().get(2).equals(true)
                     && agent.heard("passed").stream().noneMatch(passed -> passed.number(0) == asked.number(0))) {
                 return fetch;
             }
         }
         throw new AssertionError("nothing is held");
+    }
+
+    /** Returns once the agent has heard of every block. */
+    private static Fetch asked(MockAgent agent, Callable<Fetch> ask) throws Exception {
+        int before = agent.heard("asked").size();
+        Fetch fetch = ask.call();
+        agent.awaitHeard("asked", before + fetch.blocks().size());
+        return fetch;
     }
 
     private static void releaseAll(MockAgent agent) {

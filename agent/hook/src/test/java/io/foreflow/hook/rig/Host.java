@@ -86,12 +86,9 @@ public final class Host implements AutoCloseable {
         this.line = line;
         this.settings = settings;
         List<String> arguments = new ArrayList<>(options);
+        arguments.add("-Dspark.shuffle.io.serverThreads=2");
         settings.forEach((name, value) -> arguments.add("-D" + name + "=" + value));
-        arguments.addAll(List.of(
-                "-Dspark.shuffle.io.serverThreads=2",
-                "-cp",
-                classPath + ":target/server-classes",
-                ServiceMain.class.getName()));
+        arguments.addAll(List.of("-cp", classPath + ":target/server-classes", ServiceMain.class.getName()));
         String java = line == Line.SPARK_3 ? System.getProperty("server.java", OWN_JAVA) : OWN_JAVA;
         server = own(new Jvm(launcher, java, arguments, home.resolve("server.log")));
         port = Integer.parseInt(server.line());
