@@ -94,6 +94,7 @@ It named 18 failed Spark fetches. Five were of a fault of plain Spark 4 under TL
 
 [An earlier run](auditing-the-hook.md) had I/O errors and corrupt blocks, and its disk was blamed. One second of failed writes gave corrupt blocks and aborted jobs without Foreflow too: in 2 of 3 plain runs, and 2 of 2 hooked ones.
 That fits, and proves nothing. With no forced write-back, only the hooked run was harmed, once in two, perhaps because the agent [dropped cached blocks](bugs/cached-shuffle-dropped-before-second-read.md).
+Such drops [did lose blocks](bugs/drop-loses-unwritten-blocks.md) that the cache still had.
 
 ## Leads
 

@@ -30,11 +30,11 @@ public final class RegularFile implements AutoCloseable {
     private static final Set<Path> ROOTS = ConcurrentHashMap.newKeySet();
 
     private final int descriptor;
-    private final long sizeBytes;
+    private final BasicFileAttributes attributes;
 
-    private RegularFile(int descriptor, long sizeBytes) {
+    private RegularFile(int descriptor, BasicFileAttributes attributes) {
         this.descriptor = descriptor;
-        this.sizeBytes = sizeBytes;
+        this.attributes = attributes;
     }
 
     /** Waits only for the disk. Refuses links, FIFOs, devices and directories. */
@@ -52,7 +52,7 @@ public final class RegularFile implements AutoCloseable {
             if (!opened.isRegularFile()) {
                 throw new IOException("it is not a regular file");
             }
-            return new RegularFile(descriptor, opened.size());
+            return new RegularFile(descriptor, opened);
         } catch (IOException | LastErrorException e) {
             Libc.close(descriptor);
             throw new IOException(path + " cannot be opened: " + e.getMessage(), e);
@@ -87,7 +87,12 @@ public final class RegularFile implements AutoCloseable {
 
     /** As it was when the file was opened. */
     public long sizeBytes() {
-        return sizeBytes;
+        return attributes.size();
+    }
+
+    /** Equal for the same inode of the same device. */
+    public Object inode() {
+        return attributes.fileKey();
     }
 
     /** Reads up to {@code count} bytes into the start of the array, and returns how many: fewer only at the file's end. */

@@ -22,8 +22,19 @@ final class Kernel {
     private static final int FADV_WILLNEED = 3;
     private static final int FADV_DONTNEED = 4;
 
+    private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
     private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
+
+    /** A wait there returns at once, with any error of the whole file's. */
+    private static final long BEYOND_ANY_FILE = 1L << 62;
+
+    /** How a sandbox refuses a call. */
+    private static final int EPERM = 1;
+
+    private static final int ENOSYS = 38;
+
+    private static final FailedWrites FAILED_WRITES = new FailedWrites();
 
     /** The same number on x86-64 and ARM64. */
     private static final long SYS_CACHESTAT = 451;
@@ -83,7 +94,15 @@ final class Kernel {
 
     /** Writes all of a file's dirty pages, and waits until the device has taken them. */
     static int write(RegularFile file) {
-        return sync_file_range(file.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+        return awaitWrites(file, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    }
+
+    private static int awaitWrites(RegularFile file, long start, int flags) {
+        int result = sync_file_range(file.descriptor(), start, 0, flags);
+        if (result < 0 && Native.getLastError() != EPERM && Native.getLastError() != ENOSYS) {
+            FAILED_WRITES.add(file);
+        }
+        return result;
     }
 
     /**
@@ -108,10 +127,19 @@ final class Kernel {
         return cached;
     }
 
-    /** Frees the clean pages that lie wholly in the range and that no socket holds, and starts to write dirty ones. */
+    /**
+     * Frees the clean pages that lie wholly in the range and that no socket holds, and starts to write dirty ones. It spares
+     * {@link FailedWrites}.
+     */
     static void dontNeed(RegularFile file, long start, long end) {
         // A length of 0 would mean the rest of the file.
-        if (start < end) {
+        if (start >= end) {
+            return;
+        }
+        // The drop would start these writes itself, and then take the pages of those that had failed meanwhile.
+        sync_file_range(file.descriptor(), start, end - start, SYNC_FILE_RANGE_WRITE);
+        awaitWrites(file, BEYOND_ANY_FILE, SYNC_FILE_RANGE_WAIT_BEFORE);
+        if (!FAILED_WRITES.mayInclude(file)) {
             posix_fadvise(file.descriptor(), start, end - start, FADV_DONTNEED);
         }
     }
