@@ -23,6 +23,9 @@ final class Greeting extends ByteToMessageDecoder {
     /** From an agent, before the controller's number and {@link #digestOf digest}, and back from its relay once that controller is reached. */
     static final byte LINK = 'F';
 
+    /** From a relay, at most once and before {@link #LINK}: it runs, and the controller is slow to answer it. */
+    static final byte STILL_DIALLING = 'W';
+
     static final int LINK_BYTES = 2 + Integer.BYTES;
 
     private final int length;

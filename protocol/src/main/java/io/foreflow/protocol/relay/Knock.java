@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /** The exchange that begins a trunk. It needs no TLS, so it costs a controller next to nothing. */
 public final class Knock {
-    private static final long PATIENCE_MILLIS = 3000;
+    static final long PATIENCE_MILLIS = 3000;
 
     private Knock() {}
 

@@ -13,10 +13,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,9 @@ public final class RackRelay implements AutoCloseable {
 
     private static final int COPIED_MAX_BYTES = 4096;
     private static final long GREETING_PATIENCE_MILLIS = 3000;
+
+    /** Before the agent takes this relay for paused, and goes straight to a controller that is already slow. */
+    private static final long NOTICE_MILLIS = 1000;
 
     private final EventLoop loop;
     private final List<Upstream> controllers;
@@ -78,7 +83,10 @@ public final class RackRelay implements AutoCloseable {
             }
             Link link = new Link(agent);
             agent.pipeline().addLast(new Frame.Reader(Frame.BYTES_MAX), link, CloseOnError.INSTANCE);
+            Future<?> notice =
+                    loop.schedule(() -> link.answer(Greeting.STILL_DIALLING), NOTICE_MILLIS, TimeUnit.MILLISECONDS);
             controllers.get(controller).trunk().whenComplete((trunk, failure) -> {
+                notice.cancel(false);
                 if (trunk == null) {
                     agent.close();
                 } else {
@@ -148,7 +156,11 @@ public final class RackRelay implements AutoCloseable {
 
         void begin(Trunk ready) {
             trunk = ready;
-            agent.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {Greeting.LINK}));
+            answer(Greeting.LINK);
+        }
+
+        void answer(byte greeting) {
+            agent.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {greeting}));
         }
 
         @Override

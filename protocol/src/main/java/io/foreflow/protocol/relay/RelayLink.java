@@ -25,6 +25,8 @@ public final class RelayLink extends ChannelDuplexHandler {
     /** The relay numbers its streams itself. */
     private static final int STREAM = 1;
 
+    private static final String READER = "frames";
+
     private final int controller;
     private final Address address;
     private @Nullable ChannelHandlerContext beneathTls;
@@ -38,18 +40,23 @@ public final class RelayLink extends ChannelDuplexHandler {
 
     /** {@code onReady} runs once the relay has reached the controller. Otherwise the channel closes. */
     public static void install(Channel channel, int controller, Address address, Runnable onReady) {
-        Greeting answered = new Greeting(1, ANSWER_PATIENCE_MILLIS, answer -> {
-            if (answer.readByte() == Greeting.LINK) {
+        channel.pipeline()
+                .addLast(awaitAnswer(channel, true, onReady))
+                .addLast(READER, new Frame.Reader(Protocol.FROM_CONTROLLER_MAX_BYTES))
+                .addLast(new RelayLink(controller, address));
+    }
+
+    private static Greeting awaitAnswer(Channel channel, boolean isFirst, Runnable onReady) {
+        return new Greeting(1, isFirst ? ANSWER_PATIENCE_MILLIS : Knock.PATIENCE_MILLIS, greeting -> {
+            byte answer = greeting.readByte();
+            if (answer == Greeting.LINK) {
                 onReady.run();
+            } else if (answer == Greeting.STILL_DIALLING && isFirst) {
+                channel.pipeline().addBefore(READER, null, awaitAnswer(channel, false, onReady));
             } else {
                 channel.close();
             }
         });
-        channel.pipeline()
-                .addLast(
-                        answered,
-                        new Frame.Reader(Protocol.FROM_CONTROLLER_MAX_BYTES),
-                        new RelayLink(controller, address));
     }
 
     /** They come beside TLS, in order with its messages. */

@@ -286,19 +286,28 @@ class RelayTest {
 
     @Test
     void anAgentKeepsItsConnectionToAControllerThatTakesSecondsOverEveryAnswer() throws IOException {
-        requireOneConnectionThoughSlow(listenAgain());
+        requireOneConnectionThoughSlow(listenAgain(), 2500);
     }
 
     @Test
-    @ExpectedToFail(value = "an agent waits only 1.5 s for a new trunk", withExceptions = AssertionError.class)
+    @Tag("timed")
     void soDoesOneBehindARelay() throws IOException {
         SlowReading reading = listenAgain();
 
-        requireOneConnectionThoughSlow(reading, relayTo(controller).address());
+        requireOneConnectionThoughSlow(reading, 2500, relayTo(controller).address());
     }
 
-    private void requireOneConnectionThoughSlow(SlowReading reading, Address... relays) throws IOException {
-        reading.delayMillis = 2500;
+    @Test
+    @ExpectedToFail(value = "a trunk is given up after 3 s of silence", withExceptions = AssertionError.class)
+    void soDoesOneBehindARelayWhenAnswersTakeFourSeconds() throws IOException {
+        SlowReading reading = listenAgain();
+
+        requireOneConnectionThoughSlow(reading, 4000, relayTo(controller).address());
+    }
+
+    private void requireOneConnectionThoughSlow(SlowReading reading, long delayMillis, Address... relays)
+            throws IOException {
+        reading.delayMillis = delayMillis;
         AgentClient client = agent(0, new RecordedGuidance(), relays);
 
         patiently()
