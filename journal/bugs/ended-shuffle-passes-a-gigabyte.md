@@ -2,8 +2,19 @@
 
 **Found by** a model that tested the core.
 
-**How it shows.** With 100 agents and 12 million transfers, a controller took 1.2 to 1.4 GB once the shuffle was deleted, in three runs of three. Without the deletion it took 1.0.
+**How it shows.** With 100 agents and 12 million transfers, a controller took 1.2 to 1.4 GB once the shuffle was deleted, in three runs of three, and 1.7 GB in another. Without the deletion it took 1.0.
+A lone controller with 24 million went from 0.8 GB to 1.3, on two cores and on twenty.
 
-**Cause.** Not known.
+**Cause.** Every agent sends its endings within a second. By a profile, 12 million make about 800 MB of garbage, faster than it is collected, and the heap never shrinks.
+Two thirds of that is protobuf's growing lists, as a shard decodes each report and the ledger decodes it again.
 
-**Fix and test.** None has been tried. It is a [known issue](../../docs/known-issues.md).
+**Tried.** We suspected the 72 MiB of encoded endings that `Admission` lets wait for the planner. But it refused none, and a twelfth of that bound hardly helped:
+
+| Two shuffles of 12 million, on a loaded machine | After the first deletion | After the second | Refusals |
+|---|---|---|---|
+| As it is, in two runs | 832 and 886 MB | 1,110 and 1,062 MB | 0 |
+| With 6 MiB | 886 MB | 1,030 MB | 180 |
+
+A refused report has already been decoded, and comes again after 63 ms. So the next thing to try is sending endings as ranges, which changes the protocol and the log.
+
+**Test.** `LargeDeletionIT` is expected to fail. It is a [known issue](../../docs/known-issues.md).

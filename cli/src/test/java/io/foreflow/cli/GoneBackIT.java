@@ -5,10 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
-import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
@@ -17,13 +15,7 @@ import io.foreflow.lab.FileTrees;
 import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Sandbox;
-import io.foreflow.protocol.ControllerAccess;
-import io.foreflow.protocol.client.AgentClient;
 import io.foreflow.protocol.transfers.BatchWriter;
-import io.foreflow.wire.Advice;
-import io.foreflow.wire.Assignments;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +48,7 @@ class GoneBackIT {
     private final List<Address> listens = threeAddresses();
     private final List<Address> statuses = threeAddresses();
     private final List<Child> controllers = new ArrayList<>();
-    private final List<Agent> agents = new ArrayList<>();
+    private final List<DeafAgent> agents = new ArrayList<>();
     private final CompletableFuture<Void> awake = new CompletableFuture<>();
 
     @AfterEach
@@ -68,7 +60,7 @@ class GoneBackIT {
     @Test
     void theLeaderSaysSoAndSoDoesTheNextUntilTheLastAgentHasPutItsTransfersBack() throws IOException {
         startControllers();
-        IntStream.range(0, 2).forEach(host -> agents.add(new Agent(host)));
+        IntStream.range(0, 2).forEach(host -> agents.add(announcingAgent(host)));
         JsonNode before = awaitLeader("complete", status -> holds(status, 2 * TRANSFERS));
         await().atMost(PATIENCE).until(() -> agents.stream()
                 .allMatch(agent -> agent.status().transfers().backlog() == 0));
@@ -197,38 +189,12 @@ class GoneBackIT {
         return Stream.generate(sandbox::address).limit(3).toList();
     }
 
-    /** It announces transfers that never end, and ignores its guidance. */
-    private final class Agent implements Guidance {
-        final EventLoop loop = Network.eventLoops("agent", 1).next();
-        private final AgentClient link;
-
-        Agent(int host) {
-            ControllerAccess access = ControllerAccess.of(Network.PLAIN, listens, TOPOLOGY)
-                    .from(TOPOLOGY.hosts().get(host), List.of());
-            link = new AgentClient(loop, access, host, History.NONE, new SimpleMeterRegistry());
-            link.start(this);
-            BatchWriter batches = new BatchWriter();
-            IntStream.range(0, TRANSFERS).forEach(row -> batches.add(row, 1, row, 1 - host, 0, 1 << 22));
-            loop.execute(() -> batches.finish().forEach(link::announce));
-        }
-
-        AgentClient.Status status() {
-            return CompletableFuture.supplyAsync(link::status, loop).join();
-        }
-
-        @Override
-        public void resumed(long nowNanos) {}
-
-        @Override
-        public void advised(Advice advice, long nowNanos) {}
-
-        @Override
-        public void assigned(Assignments assignments, long nowNanos) {}
-
-        @Override
-        public void restored(long nowNanos) {}
-
-        @Override
-        public void lapsed(long nowNanos) {}
+    /** Its transfers never end. */
+    private DeafAgent announcingAgent(int host) {
+        DeafAgent agent = new DeafAgent(Network.eventLoops("agent", 1).next(), listens, TOPOLOGY, host);
+        BatchWriter batches = new BatchWriter();
+        IntStream.range(0, TRANSFERS).forEach(row -> batches.add(row, 1, row, 1 - host, 0, 1 << 22));
+        agent.say(link -> batches.finish().forEach(link::announce));
+        return agent;
     }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.TextFormat;
-import io.foreflow.lab.harness.launch.Child;
-import io.foreflow.lab.harness.launch.Jvm;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Rate;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
@@ -34,31 +34,19 @@ class LargeRestoreIT {
     @ExpectedToFail(value = "garbage grows the heap, which never shrinks", withExceptions = AssertionError.class)
     void oneHostsControllerStaysUnderAGigabyte(@TempDir Path directory) throws IOException {
         Path saved = save(directory.resolve("runs.txt"));
-        Files.writeString(
-                directory.resolve("topology.yaml"),
-                "{uplink: 40Gbit/s, hosts: [{name: h0, address: 127.0.0.1, rack: 0}]}");
+        Rate rate = Rate.parse("40Gbit/s");
         try (Sandbox sandbox = Sandbox.open(0)) {
-            int status = sandbox.port();
-            Path settings = Files.writeString(directory.resolve("controller.yaml"), """
-                    listen: %d
-                    status: %d
-                    topology: topology.yaml
-                    replica: {id: 0, peers: [%d], directory: log}
-                    jobs: {sources: ['%s']}
-                    """.formatted(
-                            sandbox.port(), status, sandbox.port(), saved.toUri()));
-            Child controller = sandbox.start(
-                    "controller",
-                    Jvm.foreflow("controller", "--config", settings)
-                            .optimising()
-                            .options("-XX:-UseSerialGC", "@" + Jvm.home().resolve("controller/jvm.options")));
+            ShippedController controller = new ShippedController(
+                    sandbox,
+                    Topology.uniform(1, 1, 1, rate, rate, 4000),
+                    "jobs: {sources: ['%s']}".formatted(saved.toUri()));
 
             await().atMost(Duration.ofMinutes(10))
                     .pollInterval(Duration.ofSeconds(5))
                     .ignoreExceptions()
-                    .until(() -> countRuns(status) == NIGHTS * JOBS);
+                    .until(() -> countRuns(controller.status.port()) == NIGHTS * JOBS);
 
-            assertThat(proportionalBytes(controller)).isLessThan(1_000_000_000);
+            assertThat(controller.proportionalBytes()).isLessThan(ShippedController.SMALL_MAX_BYTES);
         }
     }
 
@@ -97,13 +85,5 @@ class LargeRestoreIT {
                 HttpClient.newHttpClient().send(request, BodyHandlers.ofLines()).body()) {
             return lines.filter("runs {"::equals).count();
         }
-    }
-
-    /** A heap that is mapped three times counts once. */
-    private static long proportionalBytes(Child child) throws IOException {
-        return Files.readAllLines(Path.of("/proc/" + child.process().pid() + "/smaps_rollup")).stream()
-                .filter(line -> line.startsWith("Pss:"))
-                .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-                .sum();
     }
 }
