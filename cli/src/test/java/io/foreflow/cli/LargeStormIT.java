@@ -43,9 +43,20 @@ class LargeStormIT {
 
     @Test
     void aBusyNightsReducersArePlacedWithinFiftyMilliseconds() throws IOException {
-        JsonNode report = storm("--reducers-per-s=480 --repeat=10");
+        assertThat(placingMillisOfABusyNight()).isBetween(0.1, 50.0);
+    }
 
-        assertThat(report.required("placed_ms").required("p99").asDouble()).isBetween(0.1, 50.0);
+    @Test
+    @ExpectedToFail(value = "with storms of one instant it takes 34 to 42 ms", withExceptions = AssertionError.class)
+    void soTheyAreWithinTwentyFive() throws IOException {
+        assertThat(placingMillisOfABusyNight()).isBetween(0.1, 25.0);
+    }
+
+    private double placingMillisOfABusyNight() throws IOException {
+        return storm("--reducers-per-s=480 --repeat=10")
+                .required("placed_ms")
+                .required("p99")
+                .asDouble();
     }
 
     private JsonNode storm(String options) throws IOException {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderTest {
     private static final Reducer REDUCER = Reducer.newBuilder()
@@ -241,6 +242,32 @@ class OrderTest {
         cluster.run(1);
 
         assertThat(List.of(rank(3, 0), rank(1, 0), rank(2, 0))).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aSmallShuffleWaitsForAHigherPriorityAmongAsManyAsAPlanHolds() {
+        requirePriorityAmong(8192);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the plan lacks the smallest, so it goes first", withExceptions = AssertionError.class)
+    void soItDoesAmongMore() {
+        requirePriorityAmong(8193);
+    }
+
+    private void requirePriorityAmong(int shuffles) {
+        cluster.jobRules = List.of(rule("{match: 'job1', priority: 5}"));
+        cluster.demand(0, 2, MB);
+        cluster.demand(0, 1, 1000 * MB);
+        for (int shuffle = 3; shuffle <= shuffles; shuffle++) {
+            cluster.demand(1, shuffle, 10 * MB);
+        }
+        cluster.run(1);
+
+        assertThat(cluster.plan.getKeyList().contains(2L))
+                .as("whether it is ranked at all")
+                .isTrue();
+        assertThat(rank(1, 0)).isLessThan(rank(2, 0));
     }
 
     @Test

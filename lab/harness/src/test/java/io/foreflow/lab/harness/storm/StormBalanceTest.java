@@ -14,16 +14,21 @@ import io.foreflow.lab.harness.storm.workload.Storm;
 import io.foreflow.lab.harness.storm.workload.StormSpec;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Endings;
 import io.foreflow.wire.Rules;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The benchmark's storms, through the real planner with no network. */
 class StormBalanceTest {
@@ -39,7 +44,8 @@ class StormBalanceTest {
     void theBusiestLinkIsNearTheBestPossibleWhereHashingIsNot(boolean ofOneSize) {
         double worstHashed = 0;
         for (int number = 0; number < 10; number++) {
-            Played storm = new Played(new Storm(new StormSpec(1, number, FETCHES, 0, false, 1), HOSTS), ofOneSize);
+            Played storm = new Played();
+            storm.announce(number, ofOneSize);
             assertThat(storm.balance(storm::spineOf)).isLessThan(BALANCE_MAX);
             assertThat(storm.choices).as("transfers that needed a message").isLessThan(FETCHES / 100);
             worstHashed = Math.max(worstHashed, storm.balance(StormBalanceTest::hashedSpineOf));
@@ -47,33 +53,64 @@ class StormBalanceTest {
         assertThat(worstHashed).isGreaterThan(BALANCE_MAX);
     }
 
+    /** As in the benchmark, where half of a storm has ended at the instant of the next. */
+    @Test
+    @ExpectedToFail(value = "a storm makes up for what is left of the last", withExceptions = AssertionError.class)
+    void soItIsOnceTheStormBeforeItHasEnded() {
+        Played played = new Played();
+        played.announce(0, false);
+        double worst = 0;
+        for (int number = 1; number < 10; number++) {
+            List<Transfer> before = List.copyOf(played.transfers);
+            played.end(before.stream().filter(transfer -> transfer.sequence % 2 == 0));
+            played.announce(number, false);
+            played.end(before.stream().filter(transfer -> transfer.sequence % 2 == 1));
+            worst = Math.max(worst, played.balance(played::spineOf));
+        }
+        assertThat(worst).isLessThan(BALANCE_MAX);
+    }
+
     private static int hashedSpineOf(Transfer transfer) {
         return Math.floorMod(HashCommon.murmurHash3((long) transfer.host << 40 | transfer.sequence), TOPOLOGY.spines());
     }
 
     private static final class Played implements Planner.Output {
-        private final List<Transfer> transfers = new ArrayList<>();
+        private final Planner planner =
+                new ClusterPlanner(PlannerSettings.DEFAULT, TOPOLOGY, Foresight.ofRules(List::of));
+        private final Set<Transfer> transfers = new LinkedHashSet<>();
+        private final long[] nextSequences = new long[HOSTS];
         private final List<ChosenPaths> chosen =
                 Stream.generate(ChosenPaths::new).limit(HOSTS).toList();
         private StandingPlan plan = StandingPlan.getDefaultInstance();
         private int choices;
+        private long nowNanos;
 
-        Played(Storm storm, boolean ofOneSize) {
-            var planner = new ClusterPlanner(PlannerSettings.DEFAULT, TOPOLOGY, Foresight.ofRules(List::of));
+        void announce(int number, boolean ofOneSize) {
+            Storm storm = new Storm(new StormSpec(1, number, FETCHES, 0, false, 1), HOSTS);
+            nowNanos += TimeUnit.SECONDS.toNanos(5);
             for (int host = 0; host < HOSTS; host++) {
-                long sequence = 0;
                 for (Storm.Output output : storm.outputsOf(host)) {
-                    Transfers.Builder batch = output.transfers().toBuilder().setFirstSequence(sequence);
+                    Transfers.Builder batch = output.transfers().toBuilder().setFirstSequence(nextSequences[host]);
                     for (int row = 0; row < batch.getSizeBytesCount(); row++) {
                         int to = output.reducerHosts().getInt(row);
                         long bytes = ofOneSize ? 50_000_000 : batch.getSizeBytes(row);
                         batch.setDestination(row, to).setSizeBytes(row, bytes);
-                        transfers.add(new Transfer(host, sequence++, TOPOLOGY.rackOf(to), bytes));
+                        transfers.add(new Transfer(host, nextSequences[host]++, TOPOLOGY.rackOf(to), bytes));
                     }
-                    planner.announced(host, batch.build(), 0);
+                    planner.announced(host, batch.build(), nowNanos);
                 }
             }
-            planner.advance(0, this);
+            planner.advance(nowNanos, this);
+        }
+
+        void end(Stream<Transfer> ended) {
+            ended.forEach(transfer -> {
+                transfers.remove(transfer);
+                planner.ended(
+                        transfer.host,
+                        Endings.newBuilder().addSequence(transfer.sequence).build(),
+                        nowNanos);
+            });
         }
 
         int spineOf(Transfer transfer) {
