@@ -75,9 +75,7 @@ final class ShuffleAccount {
     }
 
     ShuffleReport takeNews(long nowNanos) {
-        Spells few = Spells.keepingSum(NEW_SPELLS_MAX);
-        few.addAll(untold.bounds());
-        ShuffleReport news = report(tellsAll ? fetching : few, nowNanos);
+        ShuffleReport news = report(tellsAll ? fetching : packUntold(), nowNanos);
         unreported = false;
         tellsAll = false;
         untold = Spells.keepingSum(SPELLS_MAX);
@@ -87,6 +85,12 @@ final class ShuffleAccount {
             untold.add(lastMillis, lastMillis);
         }
         return news;
+    }
+
+    private Spells packUntold() {
+        Spells few = Spells.keepingSum(NEW_SPELLS_MAX);
+        few.addAll(untold.bounds());
+        return few;
     }
 
     void reportAllAgain() {

@@ -448,12 +448,7 @@ class ControllerTest {
     void aFarewellRepeatsNoLoss() throws IOException {
         byte[] old = snapshot();
         agent.announce(0, 1);
-        rig.pass(100);
-        IntStream.range(1, 4).forEach(rig::start);
-        rig.controller.restore(new ByteArrayInputStream(old));
-        rig.controller.startLeading(2);
-        rig.pass(2000);
-        Ledger.Loss loss = ledger.loss();
+        Ledger.Loss loss = goBackTo(old);
 
         agent.receiver.leave(false, rig.nowNanos);
         rig.pass(2000);
@@ -467,13 +462,8 @@ class ControllerTest {
         byte[] old = snapshot();
         agent.announce(0, 1);
         agent.receiver.ended(Fixtures.completed(0L));
-        rig.pass(100);
-        IntStream.range(1, 4).forEach(rig::start);
 
-        rig.controller.restore(new ByteArrayInputStream(old));
-        rig.controller.startLeading(2);
-        rig.pass(2000);
-        Ledger.Loss loss = ledger.loss();
+        Ledger.Loss loss = goBackTo(old);
         rig.controller.startLeading(3);
         rig.pass(400);
 
@@ -560,6 +550,16 @@ class ControllerTest {
         assertThat(unlisted.objection).isEmpty();
         assertThat(unlisted.receiver.status().term()).isZero();
         assertThat(agent.isPlacing()).isTrue();
+    }
+
+    /** Once all that was said is acknowledged. Every host then answers the next term's leader. */
+    private Ledger.Loss goBackTo(byte[] snapshot) throws IOException {
+        rig.pass(100);
+        IntStream.range(1, 4).forEach(rig::start);
+        rig.controller.restore(new ByteArrayInputStream(snapshot));
+        rig.controller.startLeading(2);
+        rig.pass(2000);
+        return ledger.loss();
     }
 
     private byte[] snapshot() throws IOException {
