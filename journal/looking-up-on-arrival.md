@@ -30,6 +30,7 @@ One thread does the look-ups, and ends when idle. If it was kept waiting for 200
 
 The wait is for a directory that was moved elsewhere, which no path tells from a deleted one. If it stays away for longer, a client with more retries than the server's settings loses them.
 A descriptor on each directory would, but there can be thousands, and they would keep `umount` from working.
+A watch on each would not, but Java's takes another thread and three descriptors, and the watches count against a limit that the server's user shares. It was not built.
 Taking the executor's own directory as proof failed its test, since that can be the mount point.
 Closing the connection after the wait would let the client try again, but then a deletion would use up the retries of the connection's other fetches.
 `MissingFilesIT.aHeldFetchWhoseDirectoryOutstaysTheServersRetriesIsNotRefused` and `norIsOneWhoseLookUpWasLateAndWhoseDiskStaysAway` are expected to fail.

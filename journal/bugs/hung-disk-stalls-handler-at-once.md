@@ -9,5 +9,6 @@
 
 **Open.** Held requests must go within 200 ms of an agent's death, and the hook does not know which disk is hung. It could be told, and keep those requests past its lease.
 But requests that come during the lapse are known to no agent, and each of them stops a thread just as well. So that was not built. Without the hook, the server stops at once.
+A hook could find out for itself by reading each block's first byte before it lets the request go. That was rejected on paper, since on a busy disk the seeks would outlast the 200 ms.
 
 **Test.** `FetchesIT.norDoesOneThatGoesWhenTheLeaseLapses` is an expected failure.

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,7 @@ class HadoopIT extends OnHost {
 
     /** The hold outlasts the server's own timeout for idle connections. A reducer that waited outside a block would blame every map for a broken connection. */
     @Test
+    @Tag("timed")
     void aKeptConnectionsHeldReplyWaitsInsideItsBlockWhichTrickles() throws Exception {
         MapOutputs outputs = host.start(
                         line, encrypted, KEEP_ALIVE, "-Dmapreduce.shuffle.connection-keep-alive.timeout=2")
