@@ -8,6 +8,8 @@
 
 **Fix.** The bookmark has the name that its host had joined under, and no other host reads it.
 
-**Cost.** A renamed host cannot show a loss by its bookmark at its first start. A copy that starts under its original's name, or in a topology file, still raises the alert.
+**Cost.** A renamed host cannot show a loss by its bookmark at its first start.
 
-**Test.** `JoiningAgainIT.aNewHostShowsNoLossByItsImagesBookmark`.
+**Open.** A copy that starts under its original's name, or in a topology file, still raises the alert. Tying the bookmark to the boot or to a network card was rejected, since a reboot or a new pod would then hide a true loss. The leader could ignore a bookmark from before the term of that host's last join. That needs a term in the bookmark, in `Join` and in each book, and has not been built.
+
+**Test.** `JoiningAgainIT.aNewHostShowsNoLossByItsImagesBookmark`. `norDoesACopyThatStartsUnderItsOriginalsName` is expected to fail.

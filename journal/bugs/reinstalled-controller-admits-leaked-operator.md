@@ -8,6 +8,6 @@
 
 **Fix.** It also takes the revoked certificates in a signed copy, and asks for a copy that has more of them. The manual now has the file copied to that folder too.
 
-**Cost.** Each question about the roster parses about 1 kB more.
+**Cost.** Each node parses about 1 kB more when the roster changes.
 
 **Test.** `LostRosterTest.aHostGivesBackAnOperatorsShutOutToAControllerWithAnOlderAuthorityFile`.

@@ -6,8 +6,9 @@
 
 **Cause.** [A shut-out took every other key at its address](shut-out-host-returns-by-old-name.md) for an earlier name's.
 
-**Fix.** A serving host keeps its key if the leader has heard it more lately than the name that is shut out. The command names every other host whose key it has barred. It also no longer calls a name unlisted whose number has gone to another.
+**Fix.** A serving host keeps its key unless its entry is marked `superseded`. The leader sets that mark when a host that holds the key asks from the same address, and clears it when the host itself asks. The command names every other host whose key it has barred. It also no longer calls a name unlisted whose number has gone to another.
+A first version went by the leader's own memory of who had asked last, and so barred the host in the seconds after an election. The entries' versions cannot tell either: once each name has proved the other's key, a further rename changes neither.
 
-**Cost.** A new leader has heard nobody, so it spares such a host only from its next question on, which takes seconds.
+**Cost.** A rename adds an entry to the log. So does each question of two live hosts that claim one address, if one holds the other's key.
 
 **Test.** `EarlierKeysTest.aShutOutSparesOnlyANameThatTheMachineHasServedUnderSince` and `JoiningAgainIT.aShutOutNamesTheOtherHostsWhoseKeysItEnds`.

@@ -1,12 +1,13 @@
 package io.foreflow.cli;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.agent.server.AgentConfig;
-import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.protocol.roster.RosterClient;
 import io.foreflow.wire.roster.Bar;
+import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import java.nio.file.Path;
@@ -83,11 +84,7 @@ final class HostsCommand implements Callable<Integer> {
         }
         Voidings voidings = new Voidings(certificates);
         Order order = change.order.setVoidingMin(voidings.nextAt(Instant.now())).build();
-        List<Address> controllers = settings.value().controllers();
-        Roster before = order.hasShutOut()
-                ? RosterClient.askAsOperator(controllers, certificates, Order.getDefaultInstance())
-                : Roster.EMPTY;
-        Roster roster = RosterClient.askAsOperator(controllers, certificates, order);
+        Roster roster = RosterClient.askAsOperator(settings.value().controllers(), certificates, order);
         List<Member> members = roster.members();
         int width = members.stream()
                 .mapToInt(member -> member.getName().length())
@@ -119,13 +116,15 @@ final class HostsCommand implements Callable<Integer> {
             System.out.println(
                     "\nThese are retired too, and their numbers have gone to others: " + String.join(", ", numberless));
         }
-        reportOtherKeys(order.getShutOut(), before, roster);
+        if (order.hasShutOut()) {
+            reportOtherKeys(order.getShutOut(), roster);
+        }
         if (order.hasShutOut() || order.hasVoidTokens()) {
             voidings.hear(roster.charter().getVoiding());
             System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");
         }
         if (unlisted.contains(order.getShutOut())
-                && before.numberless().map(Member::getName).noneMatch(order.getShutOut()::equalsIgnoreCase)) {
+                && roster.predecessors().map(Member::getName).noneMatch(order.getShutOut()::equalsIgnoreCase)) {
             System.err.println(
                     "foreflow: no host named " + order.getShutOut()
                             + " is listed. The name is shut out all the same, so if it is mistyped, run this again with the right one");
@@ -134,16 +133,23 @@ final class HostsCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void reportOtherKeys(String shutOut, Roster before, Roster after) {
-        List<String> others = Stream.concat(before.members().stream(), before.numberless())
-                .filter(member -> after.barsKey(member.getKeyDigest()) && !before.barsKey(member.getKeyDigest()))
+    /** The shut-out is the charter's last change, and the entries that have lost their keys by it have its version. */
+    private static void reportOtherKeys(String shutOut, Roster after) {
+        Charter charter = after.charter();
+        List<ByteString> barred = charter.getBarsList().stream()
+                .filter(bar -> bar.getVoiding() == charter.getVoiding())
+                .flatMap(bar -> bar.getKeyDigestsList().stream())
+                .toList();
+        List<String> others = Stream.concat(
+                        after.members().stream().filter(member -> member.getVersion() == charter.getVersion()),
+                        after.predecessors().filter(member -> barred.contains(member.getKeyDigest())))
                 .map(Member::getName)
                 .filter(name -> !name.equalsIgnoreCase(shutOut))
                 .distinct()
                 .toList();
         if (!others.isEmpty()) {
-            System.out.println("\nThe keys of these hosts are refused too, since " + shutOut + " held them: "
-                    + String.join(", ", others));
+            System.out.println("\nThe keys of these hosts are refused too, since " + shutOut
+                    + " held them or their certificate: " + String.join(", ", others));
         }
     }
 }

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent's process has joined a cluster of one controller, and then meets other controllers or another authority. */
 class JoiningAgainIT {
@@ -100,6 +102,21 @@ class JoiningAgainIT {
         }
     }
 
+    /** Such a trial leaves a copy of its topology, and no record of any authority. */
+    @ParameterizedTest
+    @CsvSource({"true, observe", "false, pass-through"})
+    void soDoesThatOfATrialWithNoTls(boolean hasHadTrial, String mode) throws IOException {
+        Path state = stateOfCopy();
+        Files.writeString(state.resolve("mode"), "pass-through\n");
+        if (hasHadTrial) {
+            Files.createFile(state.resolve("accepted-topology.yaml"));
+        }
+
+        Host tried = new Host("copy", 2, "localhost");
+
+        assertThat(patiently().until(tried::mode, any -> true)).isEqualTo(mode);
+    }
+
     @Test
     void aModeOutlastsAChangeOfTheAuthorityThatItsHostHasMissed() throws IOException {
         host.setPassThrough();
@@ -132,10 +149,7 @@ class JoiningAgainIT {
 
     @Test
     void aNewHostShowsNoLossByItsImagesBookmark() throws IOException {
-        Path bookmark = host.directory.resolve("state/bookmark");
-        patiently()
-                .until(() ->
-                        Json.MAPPER.readTree(bookmark.toFile()).path("position").asLong() != 0);
+        Path bookmark = awaitBookmark();
         host.agent.kill();
         Files.copy(bookmark, stateOfCopy().resolve("bookmark"));
         startControllers(1, "emptied");
@@ -143,6 +157,26 @@ class JoiningAgainIT {
         new Host("copy", 2, "localhost");
 
         assertThat(awaitLeases(1).path("ledger_went_back").asLong(-1)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the leader cannot tell how old a bookmark is", withExceptions = AssertionError.class)
+    void norDoesACopyThatStartsUnderItsOriginalsName() throws IOException {
+        Path bookmark = awaitBookmark();
+        host.agent.kill();
+        byte[] ofImage = Files.readAllBytes(bookmark);
+        startControllers(1, "emptied");
+        host.agent.restart();
+        patiently().until(() -> leader().path("ledger_went_back").asLong() > 0);
+        awaitLeases(1);
+        host.agent.kill();
+        long lossSeconds = awaitLeases(0).path("ledger_went_back").asLong();
+        patiently().until(() -> Instant.now().getEpochSecond() > lossSeconds);
+        Files.write(bookmark, ofImage);
+
+        host.agent.restart();
+
+        assertThat(awaitLeases(1).path("ledger_went_back").asLong()).isEqualTo(lossSeconds);
     }
 
     @Test
@@ -177,7 +211,15 @@ class JoiningAgainIT {
                                 "--certs",
                                 site)
                         .output())
-                .contains("The keys of these hosts are refused too, since copy held them: old\n");
+                .contains("The keys of these hosts are refused too, since copy held them or their certificate: old\n");
+    }
+
+    private Path awaitBookmark() {
+        Path bookmark = host.directory.resolve("state/bookmark");
+        patiently()
+                .until(() ->
+                        Json.MAPPER.readTree(bookmark.toFile()).path("position").asLong() != 0);
+        return bookmark;
     }
 
     private Path stateOfCopy() throws IOException {

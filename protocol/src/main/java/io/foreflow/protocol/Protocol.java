@@ -24,6 +24,10 @@ public final class Protocol {
     public static final int REDUCER_KEPT_ENTRIES = 1 << 16;
 
     public static final int TO_CONTROLLER_MAX_BYTES = 2 << 20;
+
+    /** Room for a copy of the roster with 2,400 hosts, their predecessors, and the longest names. */
+    public static final int ROSTER_QUESTION_MAX_BYTES = 8 << 20;
+
     public static final int FROM_CONTROLLER_MAX_BYTES = 16 << 20;
 
     private static final int PAGE_REPORTS_PER_SECOND = 240;

@@ -34,6 +34,11 @@ public record AcceptedTopology(Optional<Path> directory) {
                 .orElse(offered);
     }
 
+    /** Whether the node has run with a topology file. It may block. */
+    public boolean exists() {
+        return copy().filter(Files::exists).isPresent();
+    }
+
     /** How an operator can have hosts renumbered after all. */
     String wayToRenumber() {
         return copy().map(file -> ". To renumber hosts, stop the node and delete " + file)

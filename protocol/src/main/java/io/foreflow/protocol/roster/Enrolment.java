@@ -7,6 +7,7 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.Chores;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
+import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
@@ -101,7 +102,8 @@ public final class Enrolment {
         this.presentFiles = presentFiles;
         this.anew = () -> new Enrolment(settings, presentFiles, controllers, racks);
         this.settings = settings;
-        this.whereabouts = new Whereabouts(settings, controllers, racks, Whereabouts.Addresses.OF_THIS_MACHINE);
+        this.whereabouts = new Whereabouts(
+                settings, controllers, racks, Whereabouts.Addresses.OF_THIS_MACHINE, ThisMachine::sourcesTowards);
         this.files = presentFiles.get();
         this.saved = files.load();
         this.newest = saved;
@@ -166,8 +168,7 @@ public final class Enrolment {
             try {
                 ask(own, guide.getAsInt() < 0);
                 isTaken = hasFirstKey;
-                boolean hasMoved = whereabouts
-                        .confirmed()
+                boolean hasMoved = confirmedPlace()
                         .filter(place -> !place.address().equals(addressAtStart))
                         .isPresent();
                 renamedQuestions = isRenamed() ? renamedQuestions + 1 : 0;
@@ -220,17 +221,20 @@ public final class Enrolment {
     private void ask(Certificates own, boolean unguided) throws IOException {
         String unread = replaced.equals(Optional.of(own.own())) ? newest.certificate() : "";
         Certificates shown = unread.isEmpty() ? own : renewed(own, unread);
-        Optional<Place> found = whereabouts.confirmed();
+        Optional<Place> found = confirmedPlace();
         Member listed = client.roster().numberedBy(shown.own()).orElse(Member.getDefaultInstance());
         Claim.Builder claim = claim(found.orElse(new Place(listed.getAddress(), listed.getRackName())));
         claim.addAllOtherKeys(otherKeys.prove(files.name(), listed.getOtherKeyDigestsList(), client.roster()));
         String given = askAsMember(shown, claim.setRemembered(found.isEmpty()).setUnguided(unguided));
-        whereabouts.leaderAnswered();
         // A leader whose clock is far behind signs certificates that have expired.
         boolean takesIt = !given.isEmpty() && (isGood(renewed(own, given)) || !isGood(shown));
         replaced = Optional.of(own.own());
         newest = new Copy(client.roster(), client.term(), client.seal(), takesIt ? given : unread);
         rivalry = client.rivalry();
+    }
+
+    private Optional<Place> confirmedPlace() {
+        return client.answeredAt().flatMap(whereabouts::confirmedBy);
     }
 
     /** A host whose claim is refused may still read the roster. */
@@ -331,7 +335,8 @@ public final class Enrolment {
         Runnable then = onceSaved;
         Copy copy = newest;
         // A disk that was mounted since the start may be this cluster's already.
-        if (copy.roster().isForeignTo(entered) && copy.roster().isForeignTo(files.lastCluster())) {
+        if ((copy.roster().isForeignTo(entered) && copy.roster().isForeignTo(files.lastCluster()))
+                || (entered.equals(Roster.EMPTY) && files.hasRunWithoutTls())) {
             onLeaving.run();
         }
         entered = copy.roster();

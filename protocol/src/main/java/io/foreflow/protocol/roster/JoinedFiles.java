@@ -3,6 +3,7 @@ package io.foreflow.protocol.roster;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
+import io.foreflow.common.model.AcceptedTopology;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
@@ -96,6 +97,12 @@ public record JoinedFiles(Path directory, String name) {
                         0,
                         List.of(),
                         Charter.newBuilder().setTrust(Trust.recordIn(directory)).build());
+    }
+
+    /** Whether the host was last in a topology file, and trusted no authority. */
+    boolean hasRunWithoutTls() {
+        return new AcceptedTopology(Optional.of(directory)).exists()
+                && lastCluster().equals(Roster.EMPTY);
     }
 
     NodeKey key() {

@@ -61,6 +61,7 @@ public record Roster(long version, List<Member> members, Charter charter) {
         return (int) sum.getValue();
     }
 
+    /** Takes a pass over the hosts and parses certificates, so keep the result. */
     public Extent extent() {
         return Extent.newBuilder()
                 .setHosts(members.size())
@@ -76,7 +77,10 @@ public record Roster(long version, List<Member> members, Charter charter) {
 
     /** Whether a copy of that extent has something that this roster has lost. */
     public boolean isShortOf(Extent other) {
-        Extent own = extent();
+        return isShortOf(extent(), other);
+    }
+
+    public static boolean isShortOf(Extent own, Extent other) {
         return own.getHosts() < other.getHosts()
                 || own.getVoiding() < other.getVoiding()
                 || own.getRevocations() < other.getRevocations()
@@ -127,9 +131,11 @@ public record Roster(long version, List<Member> members, Charter charter) {
     public Stream<Member> numberless() {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         members.forEach(member -> names.add(member.getName()));
-        return members.stream()
-                .flatMap(member -> member.getPredecessorsList().stream())
-                .filter(earlier -> !names.contains(earlier.getName()) && !barsKey(earlier.getKeyDigest()));
+        return predecessors().filter(earlier -> !names.contains(earlier.getName()) && !barsKey(earlier.getKeyDigest()));
+    }
+
+    public Stream<Member> predecessors() {
+        return members.stream().flatMap(member -> member.getPredecessorsList().stream());
     }
 
     /** The shut-outs whose names have not been let in since. */

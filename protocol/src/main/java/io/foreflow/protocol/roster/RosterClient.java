@@ -9,6 +9,7 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.roster.Extent;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
 import io.foreflow.wire.roster.RosterQuestion;
@@ -16,6 +17,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
@@ -51,11 +53,12 @@ public final class RosterClient implements AutoCloseable {
     private final List<Address> controllers;
     private Roster roster;
     private int checksum;
+    private Extent extent;
     private int term;
     private ByteString seal;
     private Duration period = Duration.ofSeconds(1);
     private int controller;
-    private boolean answered;
+    private Optional<InetAddress> answeredAt = Optional.empty();
     private String rivalry = "";
     private volatile Optional<Line> line = Optional.empty();
     private volatile int leader = -1;
@@ -71,6 +74,7 @@ public final class RosterClient implements AutoCloseable {
         this.controllers = controllers;
         this.roster = known;
         this.checksum = known.checksum();
+        this.extent = known.extent();
     }
 
     /** For a command, with the directory that has the operator's certificate. The default order only asks. */
@@ -104,7 +108,12 @@ public final class RosterClient implements AutoCloseable {
 
     /** Whether {@link #roster} is a leader's word, and no longer the copy that this began with. */
     boolean hasBeenAnswered() {
-        return answered;
+        return answeredAt.isPresent();
+    }
+
+    /** This machine's end of the connection by which a leader last answered. */
+    Optional<InetAddress> answeredAt() {
+        return answeredAt;
     }
 
     /** Says which controller leads, or -1 if that is unknown, and so ends any wait for another. Safe from any thread. */
@@ -163,6 +172,7 @@ public final class RosterClient implements AutoCloseable {
             close();
             dial(as);
         }
+        InetAddress own = line.orElseThrow().bare.getLocalAddress();
         RosterAnswer answer = exchangeOfferingCopy(
                 question.clone().setVersion(roster.version()).clearWitness());
         boolean differs = answer.getChecksum() != checksum;
@@ -177,10 +187,13 @@ public final class RosterClient implements AutoCloseable {
                     .build());
             next = Roster.EMPTY.with(answer.getChange());
         }
+        if (answer.getChecksum() != checksum) {
+            extent = next.extent();
+        }
         roster = next;
         checksum = answer.getChecksum();
         seal = answer.getSeal();
-        answered = true;
+        answeredAt = Optional.of(own);
         rivalry = answer.getRivalry();
         term = answer.getTerm();
         period = Duration.ofMillis(answer.getPeriodMillis());
@@ -189,7 +202,7 @@ public final class RosterClient implements AutoCloseable {
 
     /** A leader takes back what it has lost before it hears the claim, so that hosts keep their numbers. */
     private RosterAnswer exchangeOfferingCopy(RosterQuestion.Builder question) throws IOException {
-        RosterAnswer answer = exchange((seal.isEmpty() ? question : question.setExtent(roster.extent())).build());
+        RosterAnswer answer = exchange((seal.isEmpty() ? question : question.setExtent(extent)).build());
         if (!answer.getWantsCopy()) {
             return answer;
         }
@@ -197,7 +210,7 @@ public final class RosterClient implements AutoCloseable {
         RosterQuestion withCopy = question.setCopy(roster.since(0).toByteString())
                 .setCopySeal(seal)
                 .build();
-        return exchange(withCopy.getSerializedSize() <= Protocol.TO_CONTROLLER_MAX_BYTES ? withCopy : bare);
+        return exchange(withCopy.getSerializedSize() <= Protocol.ROSTER_QUESTION_MAX_BYTES ? withCopy : bare);
     }
 
     private void dial(Certificates as) throws IOException {

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Finds a host's address and rack, and never takes a failed look for the answer. It blocks, and one thread at a time uses it. */
@@ -21,6 +22,12 @@ final class Whereabouts {
     private static final int LOOKS_PER_RACK_MAX = 128;
 
     record Place(String address, String rack) {}
+
+    /**
+     * @param sources the addresses from which the host then reached the controllers
+     * @param isSteady whether the look before found the same place
+     */
+    private record Look(Place place, List<InetAddress> sources, boolean isSteady) {}
 
     /** Lists a machine's addresses. */
     interface Addresses {
@@ -33,9 +40,8 @@ final class Whereabouts {
     private final List<Address> controllers;
     private final BiFunction<String, String, Optional<String>> racks;
     private final Addresses own;
-    private volatile Optional<Place> last = Optional.empty();
-    private volatile Optional<Place> answeredAt = Optional.empty();
-    private volatile Optional<Place> confirmed = Optional.empty();
+    private final Function<List<Address>, List<InetAddress>> sources;
+    private volatile Optional<Look> last = Optional.empty();
     private boolean hasFoundRack;
     private int looks;
 
@@ -43,7 +49,9 @@ final class Whereabouts {
             JoinSettings settings,
             List<Address> controllers,
             BiFunction<String, String, Optional<String>> racks,
-            Addresses own) {
+            Addresses own,
+            Function<List<Address>, List<InetAddress>> sources) {
+        this.sources = sources;
         this.own = own;
         this.settings = settings;
         this.controllers = controllers;
@@ -51,15 +59,15 @@ final class Whereabouts {
     }
 
     /**
-     * A place that was found both before and after a leader's answer. While its own address is away, a host finds that of any other
-     * card with a route. Safe from any thread, and it never waits, like {@link #leaderAnswered}.
+     * The last place, if it was found twice running, and while the host had the route by which a leader has answered. While its own
+     * address is away, a host finds that of any other card with a route. Safe from any thread, and it never waits.
+     *
+     * @param answeredAt the host's end of that connection
      */
-    Optional<Place> confirmed() {
-        return confirmed;
-    }
-
-    void leaderAnswered() {
-        answeredAt = last;
+    Optional<Place> confirmedBy(InetAddress answeredAt) {
+        return last.filter(
+                        look -> look.isSteady && (settings.address().isPresent() || look.sources.contains(answeredAt)))
+                .map(Look::place);
     }
 
     /** For a host that has yet to join, and may have been renamed. */
@@ -69,10 +77,9 @@ final class Whereabouts {
     }
 
     Place look(String name, Roster known) throws IOException {
-        Optional<Place> before = answeredAt;
+        List<InetAddress> routed = settings.address().isPresent() ? List.of() : sources.apply(controllers);
         Place place = find(name, known);
-        last = Optional.of(place);
-        confirmed = before.filter(place::equals);
+        last = Optional.of(new Look(place, routed, last.map(Look::place).equals(Optional.of(place))));
         return place;
     }
 
@@ -81,8 +88,8 @@ final class Whereabouts {
         String address = settings.address().isPresent() ? settings.address().get() : findAddress(name, known);
         looks++;
         boolean isRackDue = Integer.bitCount(looks) == 1 || looks % LOOKS_PER_RACK_MAX == 0;
-        Optional<Place> standing =
-                last.filter(earlier -> earlier.address.equals(address) && (hasFoundRack || !isRackDue));
+        Optional<Place> standing = last.map(Look::place)
+                .filter(earlier -> earlier.address.equals(address) && (hasFoundRack || !isRackDue));
         if (standing.isPresent()) {
             return standing.get();
         }
@@ -102,7 +109,7 @@ final class Whereabouts {
     }
 
     private String findAddress(String name, Roster known) throws IOException {
-        Optional<Address> held = last.map(place -> new Address(place.address, 0))
+        Optional<Address> held = last.map(look -> new Address(look.place.address, 0))
                 .filter(earlier ->
                         !earlier.isLoopback() && Network.isOwn(earlier.resolve().getAddress()));
         if (held.isPresent() && new Address(name, 0).resolve().isUnresolved()) {

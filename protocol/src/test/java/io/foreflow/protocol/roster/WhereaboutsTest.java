@@ -9,12 +9,12 @@ import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.protocol.roster.Whereabouts.Place;
 import io.foreflow.wire.roster.Member;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 127.1 stands for a machine's name that its own /etc/hosts maps to loopback. */
 class WhereaboutsTest {
@@ -63,31 +63,40 @@ class WhereaboutsTest {
         whereabouts.look("127.1", Roster.EMPTY);
         whereabouts.look("127.1", Roster.EMPTY);
         addresses = List.of("192.0.2.7");
-        whereabouts.leaderAnswered();
-        assertThat(whereabouts.confirmed()).isEmpty();
+        InetAddress answeredAt = resolve("192.0.2.7");
+        assertThat(whereabouts.confirmedBy(answeredAt)).isEmpty();
 
         whereabouts.look("127.1", Roster.EMPTY);
-        assertThat(whereabouts.confirmed()).isEmpty();
+        assertThat(whereabouts.confirmedBy(answeredAt)).isEmpty();
 
-        whereabouts.leaderAnswered();
         whereabouts.look("127.1", Roster.EMPTY);
-        assertThat(whereabouts.confirmed()).map(Place::address).contains("192.0.2.7");
+        assertThat(whereabouts.confirmedBy(answeredAt)).map(Place::address).contains("192.0.2.7");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it does not know by which address the leader answered",
-            withExceptions = AssertionError.class)
     void norIsOneThatWasFoundInTwoOutagesWithAnAnswerBetweenThem() throws IOException {
         Whereabouts whereabouts = under("127.1");
-        List<String> secondCard = addresses;
         whereabouts.look("127.1", listing("192.0.2.7"));
-        addresses = List.of("192.0.2.7");
-        whereabouts.leaderAnswered();
-        addresses = secondCard;
+        InetAddress answeredAt = resolve("192.0.2.7");
         whereabouts.look("127.1", listing("192.0.2.7"));
 
-        assertThat(whereabouts.confirmed()).isEmpty();
+        assertThat(whereabouts.confirmedBy(answeredAt)).isEmpty();
+    }
+
+    @Test
+    void aHostThatReachesItsControllersByAnotherCardClaimsItsOwnAddress() throws IOException {
+        Whereabouts whereabouts = under("127.1");
+        addresses = List.of("192.0.2.1", "198.51.100.1");
+        whereabouts.look("127.1", Roster.EMPTY);
+        whereabouts.look("127.1", Roster.EMPTY);
+
+        assertThat(whereabouts.confirmedBy(resolve("198.51.100.1")))
+                .map(Place::address)
+                .contains("192.0.2.1");
+    }
+
+    private static InetAddress resolve(String address) {
+        return new Address(address, 0).resolve().getAddress();
     }
 
     private static Roster listing(String address) {
@@ -104,7 +113,7 @@ class WhereaboutsTest {
                 SettingsFile.parse("{token: token.pem}", JoinSettings.class),
                 List.of(new Address(controller, 7600)),
                 (name, address) -> rack,
-                () -> addresses.stream()
-                        .map(own -> new Address(own, 0).resolve().getAddress()));
+                () -> addresses.stream().map(WhereaboutsTest::resolve),
+                controllers -> List.of(resolve(addresses.get(addresses.size() - 1))));
     }
 }

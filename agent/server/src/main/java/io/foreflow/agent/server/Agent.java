@@ -82,6 +82,7 @@ final class Agent {
     private final StatusServer statusServer = new StatusServer();
     private final AgentConfig config;
     private final Optional<StateDirectory> state;
+    private final Optional<Handover> handover;
     private final Optional<Bookmark> bookmark;
     private final FrameworkSettings framework;
     private final Network network;
@@ -122,6 +123,7 @@ final class Agent {
         // Java reads its network settings at their first use, which would otherwise be on the loop.
         ProxySelector.getDefault();
         this.state = config.state().map(StateDirectory::new);
+        this.handover = state.map(Handover::new);
         this.framework = config.findFramework();
         this.network = Network.of(config.tls(), new NodeId(NodeId.Role.AGENT, config.host()), config.state());
         this.bookmark = state.map(present -> new Bookmark(
@@ -184,8 +186,7 @@ final class Agent {
         config.gateway()
                 .ifPresent(left -> LOG.error("{}. Fix: {}", AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         Problems problems = new Problems();
-        List<UnboundOutput> inherited =
-                state.map(Handover::new).map(Handover::take).orElse(List.of());
+        List<UnboundOutput> inherited = handover.map(Handover::take).orElse(List.of());
         loop.execute(() -> session.scheduler().inherit(inherited));
         problems.keepTrying("The saved mode is ignored", operatorMode::restore);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
@@ -248,9 +249,8 @@ final class Agent {
     }
 
     private void restart() {
-        state.map(Handover::new)
-                .ifPresent(
-                        next -> next.leave(loop.submit(() -> session.scheduler().unbound())));
+        handover.ifPresent(
+                next -> next.leave(loop.submit(() -> session.scheduler().unbound())));
         System.exit(ListenException.TRY_AGAIN);
     }
 

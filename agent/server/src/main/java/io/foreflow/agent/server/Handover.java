@@ -7,6 +7,8 @@ import io.foreflow.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.slf4j.Logger;
@@ -18,6 +20,10 @@ import org.slf4j.LoggerFactory;
  */
 record Handover(StateDirectory state) {
     private static final int LEAVE_SECONDS = 10;
+
+    /** A restart takes seconds. Later, reducers may have read the blocks while no agent saw it. */
+    private static final Duration AGE_MAX = Duration.ofMinutes(2);
+
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
 
     void leave(Future<List<UnboundOutput>> outputs) {
@@ -43,8 +49,11 @@ record Handover(StateDirectory state) {
 
     private List<UnboundOutput> consume() throws IOException {
         byte[] content = Files.readAllBytes(file());
+        Duration age = Duration.between(Files.getLastModifiedTime(file()).toInstant(), Instant.now());
         Files.delete(file());
-        return List.of(Json.MAPPER.readValue(content, UnboundOutput[].class));
+        return age.abs().compareTo(AGE_MAX) > 0
+                ? List.of()
+                : List.of(Json.MAPPER.readValue(content, UnboundOutput[].class));
     }
 
     private Path file() {

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** The shut-outs in a charter. They only ever grow, and so does each one's list of keys. */
@@ -19,10 +18,8 @@ final class Bars {
     /**
      * Adds a shut-out of this name and of its hosts' keys, under the charter's last voiding. Their other keys go too, unless another
      * machine serves with one, as an image's original does, or the same one has gone back to it.
-     *
-     * @param heardLater the names that have asked since this one last did
      */
-    static Charter add(Charter charter, String name, List<Member> members, Set<String> heardLater) {
+    static Charter add(Charter charter, String name, List<Member> members) {
         Bar.Builder bar = Bar.newBuilder().setName(name).setVoiding(charter.getVoiding());
         members.stream()
                 .flatMap(member -> Stream.concat(Stream.of(member), member.getPredecessorsList().stream()))
@@ -34,7 +31,7 @@ final class Bars {
                                     .noneMatch(other -> other.getKeyDigest().equals(key)
                                             && other.getState() == Member.State.SERVING
                                             && (!other.getAddress().equals(lost.getAddress())
-                                                    || heardLater.contains(other.getName()))))
+                                                    || !other.getSuperseded())))
                             .forEach(bar::addKeyDigests);
                 });
         return merge(charter, Charter.newBuilder().addBars(bar).build());

@@ -9,9 +9,11 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.Token;
+import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Extent;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
@@ -25,13 +27,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +45,12 @@ final class Desk {
     /** The elections that a node's session may have seen since its last answer about the roster. */
     private static final long UNHEARD_TERMS_MAX = 100;
 
+    private static final int CHANGE_MAX_BYTES = ReplicatedLog.ENTRY_MAX_BYTES * 3 / 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+
+    /** What every answer needs, and is too dear to work out for each. */
+    private record Summary(long version, int checksum, ByteString seal, Extent extent) {}
 
     private final RosterLog replica;
     private final Network network;
@@ -65,9 +70,7 @@ final class Desk {
 
     private long keptUpNanos;
     private long lossTerm;
-    private long summedVersion = -1;
-    private int checksum;
-    private ByteString seal = ByteString.EMPTY;
+    private Optional<Summary> summary = Optional.empty();
 
     Desk(
             RosterLog replica,
@@ -97,7 +100,7 @@ final class Desk {
             if (!takeOffice()) {
                 return answer.build();
             }
-            if (signing.isPresent() && replica.roster().isShortOf(question.getExtent())) {
+            if (signing.isPresent() && Roster.isShortOf(summaryOf(replica.roster()).extent, question.getExtent())) {
                 return answer.setWantsCopy(true).build();
             }
             takeBack(question.getCopy(), question.getCopySeal());
@@ -105,14 +108,10 @@ final class Desk {
             if (outlastsLoss(question, asker)) {
                 answer.mergeFrom(own);
                 Roster roster = replica.roster();
-                if (roster.version() != summedVersion) {
-                    checksum = roster.checksum();
-                    seal = signing.map(present -> present.seal(roster)).orElse(ByteString.EMPTY);
-                    summedVersion = roster.version();
-                }
+                Summary summed = summaryOf(roster);
                 answer.setChange(roster.since(question.getVersion()))
-                        .setChecksum(checksum)
-                        .setSeal(seal)
+                        .setChecksum(summed.checksum)
+                        .setSeal(summed.seal)
                         .setTerm((int) term)
                         .setPeriodMillis((int) period().toMillis());
             }
@@ -122,6 +121,17 @@ final class Desk {
             LOG.debug("The roster was not changed", deposed);
         }
         return answer.build();
+    }
+
+    private Summary summaryOf(Roster roster) {
+        Summary present = summary.filter(last -> last.version == roster.version())
+                .orElseGet(() -> new Summary(
+                        roster.version(),
+                        roster.checksum(),
+                        signing.map(own -> own.seal(roster)).orElse(ByteString.EMPTY),
+                        roster.extent()));
+        summary = Optional.of(present);
+        return present;
     }
 
     /** Call it every two seconds. */
@@ -232,8 +242,7 @@ final class Desk {
             require(
                     node.map(NodeId::role).equals(Optional.of(NodeId.Role.OPERATOR)),
                     "this takes an operator's certificate");
-            commit(rules().obey(
-                            question.getOrder(), heardAfter(question.getOrder().getShutOut())));
+            commit(rules().obey(question.getOrder()));
         } else if (question.hasClaim()) {
             return enrol(question.getClaim(), asker, trusted);
         }
@@ -248,10 +257,7 @@ final class Desk {
     private RosterAnswer enrol(Claim claim, X509Certificate asker, Certificates trusted) throws IOException {
         long nowNanos = clockNanos.getAsLong();
         commit(rules().recognise(claim.getName(), asker));
-        Roster roster = replica.roster();
-        Optional<Member> listed = roster.numberedBy(asker)
-                .filter(own -> roster.objectionTo(asker).isEmpty())
-                .or(() -> roster.holderOf(RosterRules.keyOf(claim, asker)));
+        Optional<Member> listed = entryOf(claim, asker);
         listed.ifPresent(own -> commit(rules().recogniseEarlierName(claim, own)));
         Optional<Member> contested =
                 listed.filter(own -> claim.getUnguided() && own.getState() == Member.State.SERVING);
@@ -267,6 +273,7 @@ final class Desk {
             rivals.heard(listed.orElseThrow(), claim.getAddress(), nowNanos);
         } else {
             heardNanosByName.put(claim.getName(), nowNanos);
+            entryOf(claim, asker).ifPresent(own -> commit(rules().hear(own)));
         }
         return RosterAnswer.newBuilder()
                 .setCertificate(signing.orElseThrow().certify(claim, asker, rules(), trusted))
@@ -275,16 +282,11 @@ final class Desk {
                 .build();
     }
 
-    private Set<String> heardAfter(String name) {
-        long lastNanos = heardNanosByName.entrySet().stream()
-                .filter(heard -> heard.getKey().equalsIgnoreCase(name))
-                .mapToLong(Map.Entry::getValue)
-                .max()
-                .orElse(Long.MIN_VALUE);
-        return heardNanosByName.entrySet().stream()
-                .filter(heard -> heard.getValue() > lastNanos)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+    private Optional<Member> entryOf(Claim claim, X509Certificate asker) {
+        Roster roster = replica.roster();
+        return roster.numberedBy(asker)
+                .filter(own -> roster.objectionTo(asker).isEmpty())
+                .or(() -> roster.holderOf(RosterRules.keyOf(claim, asker)));
     }
 
     private boolean isAsking(Member host) {
@@ -336,7 +338,17 @@ final class Desk {
     }
 
     private void commit(RosterChange change) {
-        if (change.getVersion() != replica.roster().version()) {
+        if (change.getSerializedSize() > CHANGE_MAX_BYTES && change.getMembersCount() > 1) {
+            List<Member> members = change.getMembersList();
+            int half = members.size() / 2;
+            commit(rules().change(members.subList(0, half), replica.roster().charter()));
+            // The charter comes last, since a leader that has it no longer looks for those whom it would have refused.
+            commit(rules().change(
+                            members.subList(half, members.size()),
+                            change.hasCharter()
+                                    ? change.getCharter()
+                                    : replica.roster().charter()));
+        } else if (change.getVersion() != replica.roster().version()) {
             replica.commit(
                     term,
                     change.hasCharter()

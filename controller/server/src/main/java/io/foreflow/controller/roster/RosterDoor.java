@@ -21,9 +21,6 @@ import java.util.function.BiFunction;
 
 /** One node's connection for questions about the roster. It may have one unanswered, so that no asker can fill a queue. */
 final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
-    /** Room for some 20,000 shut-outs that a host gives back. */
-    private static final int QUESTION_MAX_BYTES = Protocol.TO_CONTROLLER_MAX_BYTES;
-
     /** Longer than the period of the largest cluster. */
     private static final int IDLE_SECONDS = 600;
 
@@ -41,7 +38,7 @@ final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
         channel.pipeline()
                 .addLast(
                         new ReadTimeoutHandler(IDLE_SECONDS),
-                        new MessageReader(RosterQuestion.parser(), QUESTION_MAX_BYTES),
+                        new MessageReader(RosterQuestion.parser(), Protocol.ROSTER_QUESTION_MAX_BYTES),
                         this,
                         CloseOnError.INSTANCE);
     }

@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -105,8 +104,23 @@ record RosterRules(Roster roster, Instant now) {
         return change;
     }
 
-    /** @param heardLater for a shut-out, the names that have asked since that one last did */
-    RosterChange obey(Order order, Set<String> heardLater) {
+    /** Notes which of a machine's names has asked last, so that any leader can tell its present one from a former. */
+    RosterChange hear(Member asker) {
+        if (!asker.getSuperseded() && asker.getOtherKeyDigestsCount() == 0) {
+            return change(List.of());
+        }
+        Stream<Member> former = roster.members().stream()
+                .filter(other -> other.getNumber() != asker.getNumber()
+                        && other.getState() == Member.State.SERVING
+                        && other.getAddress().equals(asker.getAddress())
+                        && asker.getOtherKeyDigestsList().contains(other.getKeyDigest()))
+                .map(other -> other.toBuilder().setSuperseded(true).build());
+        return change(Stream.concat(
+                        former, Stream.of(asker.toBuilder().clearSuperseded().build()))
+                .toList());
+    }
+
+    RosterChange obey(Order order) {
         // No token that a host has joined with outlasts it, however far ahead its maker's clock was.
         long voiding = LongStream.concat(
                         LongStream.of(roster.charter().getVoiding() + 1, order.getVoidingMin(), now.getEpochSecond()),
@@ -117,7 +131,7 @@ record RosterRules(Roster roster, Instant now) {
         return switch (order.getWhatCase()) {
             case RETIRE -> retire(named(order.getRetire()));
             // The host may hold any token that there is, so they all go with it.
-            case SHUT_OUT -> shutOut(order.getShutOut(), withoutTokens, heardLater);
+            case SHUT_OUT -> shutOut(order.getShutOut(), withoutTokens);
             case LET_IN -> letIn(order.getLetIn());
             case VOID_TOKENS -> change(List.of(), withoutTokens);
             case WHAT_NOT_SET -> change(List.of());
@@ -148,7 +162,7 @@ record RosterRules(Roster roster, Instant now) {
         }
         for (Member member : roster.members()) {
             if (member.getState() == Member.State.SHUT_OUT && !Bars.cover(charter, member)) {
-                charter = Bars.add(charter, member.getName(), roster.members(), Set.of());
+                charter = Bars.add(charter, member.getName(), roster.members());
             }
         }
         return enforce(roster.members(), charter);
@@ -158,9 +172,9 @@ record RosterRules(Roster roster, Instant now) {
      * The name need not be listed, since the roster forgets hosts. Other names under which the same machine has joined go with it.
      * A retired host with its certificate from the site may be that machine at an earlier address, and so must join again.
      */
-    private RosterChange shutOut(String name, Charter withoutTokens, Set<String> heardLater) {
+    private RosterChange shutOut(String name, Charter withoutTokens) {
         requireWellFormed(name);
-        Charter charter = Bars.add(withoutTokens, name, roster.members(), heardLater);
+        Charter charter = Bars.add(withoutTokens, name, roster.members());
         List<Member> members = new ArrayList<>(roster.members());
         for (Member lost : listedAs(name)) {
             for (Member other : roster.members()) {
@@ -168,7 +182,7 @@ record RosterRules(Roster roster, Instant now) {
                         && other.getSiteKeyDigest().equals(lost.getSiteKeyDigest())
                         && !other.getName().equalsIgnoreCase(name);
                 if (sharesCertificate && other.getAddress().equals(lost.getAddress())) {
-                    charter = Bars.add(charter, other.getName(), roster.members(), Set.of());
+                    charter = Bars.add(charter, other.getName(), roster.members());
                 } else if (sharesCertificate && other.getState() == Member.State.RETIRED) {
                     members.set(other.getNumber(), Bars.released(other));
                 }
@@ -270,7 +284,7 @@ record RosterRules(Roster roster, Instant now) {
 
     /**
      * 0.3.0 noted no other keys, so its shut-outs spared a machine's earlier names. This bars the key of a host that now shows such a
-     * shut-out's key, and is listed at that one's address.
+     * shut-out's key, and is listed at that one's address or before it. A copy that has the key from an image comes after.
      */
     RosterChange recogniseEarlierName(Claim claim, Member own) {
         List<ByteString> shown = new ArrayList<>(OtherKeys.digestsAfter(claim, List.of()));
@@ -281,7 +295,7 @@ record RosterRules(Roster roster, Instant now) {
         return roster.members().stream()
                 .filter(lost -> lost.getState() == Member.State.SHUT_OUT
                         && lost.getOtherKeyDigestsCount() == 0
-                        && lost.getAddress().equals(own.getAddress())
+                        && (lost.getAddress().equals(own.getAddress()) || own.getNumber() < lost.getNumber())
                         && shown.contains(lost.getKeyDigest()))
                 .findFirst()
                 .map(lost -> restore(Bars.addKey(roster.charter(), lost.getName(), own.getKeyDigest(), 0)))

@@ -16,11 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine has had another name or key than the one that it should serve with. */
 class EarlierKeysTest {
@@ -43,17 +46,40 @@ class EarlierKeysTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aShutOutSparesOnlyANameThatTheMachineHasServedUnderSince(boolean hasReturned) throws Exception {
-        Certificates first = Certificates.read(serveAs("a").tls());
-        serveAs("b");
-        if (hasReturned) {
-            serveAs("a");
+    @CsvSource({"a b, false", "a b a, false", "a b, true", "a b a, true", "a b a b, true", "a b a b a, true"})
+    void aShutOutSparesOnlyANameThatTheMachineHasServedUnderSince(String names, boolean isNewLeader) throws Exception {
+        for (String name : names.split(" ")) {
+            serveAs(name);
+        }
+        Certificates first = Certificates.read(new JoinedFiles(cluster.root.resolve("a"), "a").tls());
+        if (isNewLeader) {
+            cluster.stopController(0);
+            cluster.startController(0);
         }
 
         Roster roster = cluster.order(Order.newBuilder().setShutOut("b"));
 
-        assertThat(roster.objectionTo(first.own()).isEmpty()).isEqualTo(hasReturned);
+        assertThat(roster.objectionTo(first.own()).isEmpty()).isEqualTo(names.endsWith("a"));
+    }
+
+    /** The image's original joined first, and a copy holds its key. A renamed machine's first name holds a later one's. */
+    @ParameterizedTest
+    @CsvSource({"a, b, true", "b, a, false"})
+    void aShutOutThatKnewOfNoEarlierKeyEndsItAtAnotherAddressUnlessItIsACopys(String holder, String lost, boolean ends)
+            throws Exception {
+        Map<String, Host> hosts = joinAndShutOutApart(lost);
+        Path key = hosts.get(lost).files.tls().key();
+        Files.copy(key, hosts.get(holder).files.directory().resolve(key.getFileName()));
+
+        assertThat(isRefusedOnReturning(holder)).isEqualTo(ends);
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing else ties the two names together", withExceptions = AssertionError.class)
+    void soItDoesIfTheMachineHasDeletedTheKeyThatWasShutOut() throws Exception {
+        joinAndShutOutApart("b");
+
+        assertThat(isRefusedOnReturning("a")).isTrue();
     }
 
     @ParameterizedTest
@@ -70,16 +96,8 @@ class EarlierKeysTest {
             serveAs("a");
             Files.move(hidden, laterKey);
         }
-        cluster.order(Order.newBuilder().setRetire("a"));
 
-        Host returned = cluster.join("a");
-
-        patiently()
-                .until(() -> cluster.servingNames().contains("a")
-                        || cluster.roster()
-                                .objectionTo(returned.certificates().own())
-                                .isPresent());
-        assertThat(cluster.servingNames().contains("a")).isEqualTo(hasServed);
+        assertThat(isRefusedOnReturning("a")).isEqualTo(!hasServed);
     }
 
     @Test
@@ -137,6 +155,25 @@ class EarlierKeysTest {
 
         patiently().until(() -> host.restarts.get() > 0);
         assertThat(cluster.servingNames()).contains("worker");
+    }
+
+    /** As under 0.3.0, neither tells of the other's key. */
+    private Map<String, Host> joinAndShutOutApart(String lost) throws InterruptedException {
+        Map<String, Host> hosts = Map.of("a", cluster.join("a"), "b", cluster.join("b"));
+        hosts.values().forEach(Host::vanish);
+        cluster.order(Order.newBuilder().setShutOut(lost));
+        return hosts;
+    }
+
+    private boolean isRefusedOnReturning(String name) throws InterruptedException {
+        cluster.order(Order.newBuilder().setRetire(name));
+        Host returned = cluster.join(name);
+        patiently()
+                .until(() -> cluster.servingNames().contains(name)
+                        || cluster.roster()
+                                .objectionTo(returned.certificates().own())
+                                .isPresent());
+        return !cluster.servingNames().contains(name);
     }
 
     /** One machine asks once under this name, always from the same address. */

@@ -5,9 +5,11 @@ import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
 import io.foreflow.controller.node.JoinedCluster.Host;
@@ -18,17 +20,23 @@ import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
 import io.foreflow.wire.roster.RosterQuestion;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers lose their whole log. */
 class LostRosterTest {
     @AutoClose
     private final JoinedCluster cluster = new JoinedCluster(1).start("");
+
+    private final TlsFiles operator = TlsFiles.in(cluster.certificates, NodeId.OPERATOR.toString());
 
     LostRosterTest() throws Exception {}
 
@@ -61,23 +69,9 @@ class LostRosterTest {
     @Test
     void aHostGivesBackAnOperatorsShutOutToAControllerWithAnOlderAuthorityFile() throws Exception {
         Host witness = cluster.join("witness");
-        TlsFiles operator = TlsFiles.in(cluster.certificates, NodeId.OPERATOR.toString());
         Certificates leaked = Certificates.read(operator);
-        String older = Files.readString(operator.authority());
         Roster before = cluster.roster();
-        Path copy = witness.files.directory().resolve("roster");
-        Authority.existing(cluster.certificates).shutOut(NodeId.OPERATOR);
-        Authority.existing(cluster.certificates).renew(NodeId.OPERATOR, List.of());
-        Roster after =
-                patiently().until(cluster::roster, roster -> !roster.charter().equals(before.charter()));
-        patiently()
-                .until(() -> RosterAnswer.parseFrom(Files.readAllBytes(copy))
-                                .getChange()
-                                .getVersion()
-                        >= after.version());
-        witness.vanish();
-        cluster.loseLog();
-        Files.writeString(operator.authority(), older);
+        Roster after = loseOperatorsShutOut(witness);
 
         cluster.start("").join("witness").leased();
 
@@ -86,6 +80,71 @@ class LostRosterTest {
         assertThat(before.isShortOf(after.extent()))
                 .as("a backup that lacks only this is mended too")
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "0.3.0 tells a leader nothing but its copy's term", withExceptions = AssertionError.class)
+    void soDoesAHostOfTheLastRelease() throws Exception {
+        Host witness = cluster.join("witness");
+        Roster lost = loseOperatorsShutOut(witness);
+        cluster.start("");
+
+        patiently()
+                .until(
+                        () -> cluster.refusalOf(
+                                witness.certificates(),
+                                cluster.claim("witness", "witness").setLostTerm(1)),
+                        String::isEmpty);
+
+        assertThat(cluster.roster().extent().getRevocations())
+                .isEqualTo(lost.extent().getRevocations());
+    }
+
+    /** With the longer names, it fills more than one entry of the log too. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 200})
+    void aRosterOf2400HostsWithEightPredecessorsEachIsGivenBack(int nameLength) throws Exception {
+        Host witness = cluster.join("witness");
+        witness.vanish();
+        Roster small = cluster.roster();
+        List<Member> members = new ArrayList<>(small.members());
+        for (int number = 1; number < 2400; number++) {
+            List<Member> holders = new ArrayList<>();
+            for (int holder = 0; holder < 9; holder++) {
+                String id = "%032d".formatted(10 * number + holder);
+                holders.add(members.get(0).toBuilder()
+                        .setNumber(number)
+                        .setName("h".repeat(nameLength - 5) + id.substring(27))
+                        .setAddress("127.2.%d.%d".formatted(number / 250, 1 + number % 250))
+                        .setKeyDigest(ByteString.copyFromUtf8(id))
+                        .setState(Member.State.RETIRED)
+                        .build());
+            }
+            members.add(holders.get(0).toBuilder()
+                    .addAllPredecessors(holders.subList(1, 9))
+                    .build());
+        }
+        Roster large = new Roster(small.version(), members, small.charter());
+        byte[] seal = new NodeKey(cluster.signer.authority().getPublicKey(), cluster.signer.key())
+                .sign(ByteString.copyFromUtf8("Foreflow's roster")
+                        .concat(large.since(0).toByteString())
+                        .toByteArray());
+        cluster.loseLog();
+        cluster.start("");
+        Path copy = cluster.copy(witness, "again").directory().resolve("roster");
+        Files.write(
+                copy,
+                RosterAnswer.newBuilder()
+                        .setChange(large.since(0))
+                        .setChecksum(large.checksum())
+                        .setSeal(ByteString.copyFrom(seal))
+                        .build()
+                        .toByteArray());
+
+        cluster.join("again", "token: token.pem, name: witness");
+
+        patiently().until(cluster::servingNames, List.of("witness")::equals);
+        assertThat(cluster.roster().numberless().count()).isEqualTo(8 * 2399);
     }
 
     @Test
@@ -202,5 +261,25 @@ class LostRosterTest {
         assertThat(second.restarts).hasPositiveValue();
         assertThat(second.sessions).hasValue(0);
         assertThat(second.files.number()).isEqualTo(1);
+    }
+
+    /** Returns the roster that had it, which only the witness still has. */
+    private Roster loseOperatorsShutOut(Host witness) throws IOException {
+        String older = Files.readString(operator.authority());
+        Roster before = cluster.roster();
+        Path copy = witness.files.directory().resolve("roster");
+        Authority.existing(cluster.certificates).shutOut(NodeId.OPERATOR);
+        Authority.existing(cluster.certificates).renew(NodeId.OPERATOR, List.of());
+        Roster after =
+                patiently().until(cluster::roster, roster -> !roster.charter().equals(before.charter()));
+        patiently()
+                .until(() -> RosterAnswer.parseFrom(Files.readAllBytes(copy))
+                                .getChange()
+                                .getVersion()
+                        >= after.version());
+        witness.vanish();
+        cluster.loseLog();
+        Files.writeString(operator.authority(), older);
+        return after;
     }
 }

@@ -24,7 +24,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,7 +56,7 @@ class RosterRulesTest {
     @Test
     void aNumberIsUsedAgainOnlyAfterTwoDaysAndOnlyInItsRack() throws IOException {
         join("a", "r0", "192.0.2.1");
-        roster = roster.with(rules().obey(Order.newBuilder().setRetire("a").build(), Set.of()));
+        roster = roster.with(rules().obey(Order.newBuilder().setRetire("a").build()));
         join("b", "r0", "192.0.2.2");
         now = now.plus(RosterRules.NUMBER_KEPT).plusSeconds(1);
         join("c", "r1", "192.0.2.3");
@@ -267,6 +266,7 @@ class RosterRulesTest {
                 .addOtherKeyDigests(key)
                 .build();
         roster = roster.with(rules().change(List.of(holder), roster.charter()));
+        roster = roster.with(rules().hear(roster.members().get(1)));
         return key;
     }
 
@@ -312,7 +312,7 @@ class RosterRulesTest {
     }
 
     private void obey(Order.Builder order) {
-        roster = roster.with(rules().obey(order.build(), Set.of()));
+        roster = roster.with(rules().obey(order.build()));
     }
 
     private void makeToken(Instant byItsMakersClock) throws IOException {

@@ -20,7 +20,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,7 +66,7 @@ class StoredTrustTest {
         assertThatThrownBy(() -> join("a", tokenIn("site/agent/token.pem"))).hasMessageContaining("void");
         join("a", tokenIn("later-token.pem"));
 
-        roster = roster.with(rules().obey(Order.newBuilder().setVoidTokens(true).build(), Set.of()));
+        roster = roster.with(rules().obey(Order.newBuilder().setVoidTokens(true).build()));
 
         assertThatThrownBy(() -> join("b", tokenIn("later-token.pem"))).hasMessageContaining("void");
     }
@@ -90,7 +89,7 @@ class StoredTrustTest {
         X509Certificate lost = Certificates.read(filesOf("lost").tls()).own();
         assertThat(roster.objectionTo(lost)).contains("has been shut out");
 
-        roster = roster.with(rules().obey(Order.newBuilder().setLetIn("lost").build(), Set.of()));
+        roster = roster.with(rules().obey(Order.newBuilder().setLetIn("lost").build()));
 
         assertThatThrownBy(() -> join("lost", tokenIn("later-token.pem"))).hasMessageContaining("key was shut out");
     }
