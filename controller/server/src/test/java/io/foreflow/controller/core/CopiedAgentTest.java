@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.wire.Join;
-import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.Machine;
 import io.foreflow.wire.roster.Member;
-import io.foreflow.wire.roster.RosterChange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -84,16 +82,11 @@ class CopiedAgentTest {
         killed.announce(0, 3);
         rig.pass(50);
         killed.running = false;
-        RosterChange listing = RosterChange.newBuilder()
-                .setVersion(1)
-                .addMembers(Member.newBuilder().setKeyDigest(ByteString.copyFromUtf8(listedKey)))
-                .build();
-        ledger.post(LedgerEntry.newBuilder()
-                .setFormat(1)
-                .setRoster(listing.toByteString())
-                .build()
-                .toByteArray());
-        ledger.catchUp();
+        RenumberedHostTest.list(
+                ledger,
+                Member.newBuilder()
+                        .setKeyDigest(ByteString.copyFromUtf8(listedKey))
+                        .build());
 
         Rig.Agent next = start("192.0.2.2", 2);
         rig.pass(9000);

@@ -26,7 +26,7 @@ class RenumberedHostTest {
 
     @BeforeEach
     void announce() {
-        list(FIRST);
+        list(ledger, FIRST);
         rig.pass(500);
         first.announce(0, 3);
         rig.pass(50);
@@ -50,7 +50,7 @@ class RenumberedHostTest {
     /** As after a move to another rack. */
     @Test
     void soDoThoseOfANumberThatNoKeyMayUse() {
-        list(Member.newBuilder().setState(Member.State.RETIRED).build());
+        list(ledger, Member.newBuilder().setState(Member.State.RETIRED).build());
         kill();
         rig.pass(1500);
 
@@ -62,11 +62,13 @@ class RenumberedHostTest {
     @CsvSource({"1, first, 3", "2, first, 6", "1, other, 6"})
     void soDoThoseOfAKilledAgentOnceItsOwnMachineHasJoinedUnderAnotherName(long home, String heldKey, int live) {
         kill();
-        list(Member.newBuilder()
-                .setNumber(1)
-                .setKeyDigest(copyFromUtf8("second"))
-                .addOtherKeyDigests(copyFromUtf8(heldKey))
-                .build());
+        list(
+                ledger,
+                Member.newBuilder()
+                        .setNumber(1)
+                        .setKeyDigest(copyFromUtf8("second"))
+                        .addOtherKeyDigests(copyFromUtf8(heldKey))
+                        .build());
         Rig.Agent second = start(1, "second", home);
         rig.pass(500);
         second.announce(0, 3);
@@ -77,7 +79,7 @@ class RenumberedHostTest {
 
     @Test
     void aRetiredHostThatKeepsItsKeyKeepsItsTransfers() {
-        list(FIRST.toBuilder().setState(Member.State.RETIRED).build());
+        list(ledger, FIRST.toBuilder().setState(Member.State.RETIRED).build());
         kill();
         rig.pass(100_000);
 
@@ -104,7 +106,7 @@ class RenumberedHostTest {
         first.peer.disconnected();
     }
 
-    private void list(Member member) {
+    static void list(Ledger ledger, Member member) {
         RosterChange listing = RosterChange.newBuilder()
                 .setVersion(ledger.roster().version() + 1)
                 .addMembers(member)

@@ -48,7 +48,7 @@ class EarlierKeysTest {
     @ParameterizedTest
     @CsvSource({"a b, false", "a b a, false", "a b, true", "a b a, true", "a b a b, true", "a b a b a, true"})
     void aShutOutSparesOnlyANameThatTheMachineHasServedUnderSince(String names, boolean isNewLeader) throws Exception {
-        for (String name : names.split(" ")) {
+        for (String name : names.split(" ", -1)) {
             serveAs(name);
         }
         Certificates first = Certificates.read(new JoinedFiles(cluster.root.resolve("a"), "a").tls());
