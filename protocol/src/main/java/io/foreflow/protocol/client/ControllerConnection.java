@@ -395,7 +395,11 @@ final class ControllerConnection {
 
         /** From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening. */
         void hangUp() {
-            writer().channel().pipeline().firstContext().close();
+            Channel channel = writer().channel();
+            // A closed channel's pipeline is emptied.
+            if (channel.isOpen()) {
+                channel.pipeline().firstContext().close();
+            }
         }
 
         @Override

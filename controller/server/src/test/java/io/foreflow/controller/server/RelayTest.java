@@ -443,6 +443,22 @@ class RelayTest {
     }
 
     @Test
+    void anAgentDialsAgainIfTheControllerHangsUpJustAfterItHasMovedToARelay() throws IOException {
+        SlowReading reading = listenAgain();
+        RecordedGuidance heard = new RecordedGuidance();
+        AgentClient client = agent(0, heard);
+        patiently().until(() -> statusOf(client).session().leased());
+        List<Address> relays = List.of(relayTo(controller).address());
+        loops.execute(() -> client.relaysChanged(relays));
+        awaitRelayed(client);
+        int sessions = heard.sessions;
+
+        reading.connections.forEach(Channel::close);
+
+        patiently().until(() -> heard.sessions > sessions);
+    }
+
+    @Test
     void aRelayCannotSpeakForAnotherRacksAgent() throws Exception {
         Network network = networkOf("agent0");
         CompletableFuture<Void> reached = new CompletableFuture<>();
