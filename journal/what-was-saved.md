@@ -45,3 +45,14 @@ My first range was from half to twice, and three of those four runs fell outside
 
 On the warehouse night the estimate was 35 to 39 s on capped disks, and 56 to 59 on spindles. Foreflow beat *tuned* Spark there by about 25 and 22. That rival has a longer read-ahead and drops tables' pages, and once took 28 s longer on spindles
 without the dropping. So the estimate is of the same cluster with its agents off, and not of the best that tuning could do.
+
+## What the counters cannot tell
+
+A hard disk that is read in long runs looks just like slow flash: each gives 100 to 200 MB/s while it works. What a short read would have cost shows only when short reads are made, and the agent is there to prevent those.
+
+| Option | Why, or why not |
+|---|---|
+| Go by `rotational` | Virtual disks set it wrongly both ways |
+| Bound a seek's price by the time of a run | Runs of a few MB take longer than a seek on either kind |
+| Time short reads of the agent's own | It would tell, on an idle disk. It says nothing of a job that waits for cores. Not built |
+| **Vouch for the range only once the clock has** | It needs a night in `observe` mode. Until then the estimate is given with its condition |

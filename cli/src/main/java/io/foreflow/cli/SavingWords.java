@@ -6,12 +6,15 @@ import io.foreflow.controller.planner.jobs.NightReport;
 import io.foreflow.controller.planner.jobs.NightReport.Earlier;
 import io.foreflow.controller.planner.jobs.NightReport.Saved;
 import io.foreflow.controller.planner.jobs.Savings.Figure;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** What {@code night} says of the time that Foreflow saved. */
 final class SavingWords {
+    private static final String UNCOUNTED = "some hosts' disks, as on ZFS or an overlay";
+
     private SavingWords() {}
 
     /** A paragraph. */
@@ -25,9 +28,11 @@ final class SavingWords {
         if (saved.watchedJobs() == 0) {
             return "";
         }
-        return saved.unmanaged()
-                ? ", unmanaged"
-                : ", about " + span(saved.time().seconds()) + " saved";
+        if (saved.unmanaged()) {
+            return ", unmanaged";
+        }
+        return ", an estimated " + span(saved.time().seconds()) + " saved"
+                + (saved.time().partial() ? " at the disks that are counted" : "");
     }
 
     private static String estimate(Saved saved, Comparison clock) {
@@ -44,46 +49,74 @@ final class SavingWords {
         if (saved.unmanagedJobs() > 0) {
             gap += " No agent was active for " + saved.unmanagedJobs() + " of the jobs.";
         }
-        if (time.seconds() >= 1 && clock.contradictsEstimates()) {
+        if (time.partial() && time.seconds() < 1) {
+            return "Saved: Foreflow cannot tell, since Linux does not count the reads of " + UNCOUNTED + "." + gap;
+        } else if (time.partial()) {
+            gap += " The estimate leaves out " + UNCOUNTED + ".";
+        }
+        if (clock.contradicts(time)) {
             return "Saved: Foreflow cannot tell. It estimates " + span(time.seconds())
                     + " at the disks, but the lengths of the nights do not bear such estimates out." + gap;
         } else if (time.seconds() < 1) {
             return "Saved: nothing at the disks, since they were not kept busy by seeks that Foreflow could spare them."
-                    + " That is not known of disks whose reads Linux does not count, as on ZFS." + gap;
+                    + gap;
         }
-        return "Saved: about " + span(time.seconds()) + ", between " + span(time.leastSeconds()) + " and "
-                + span(time.mostSeconds()) + "." + gap
+        String range = "about " + span(time.seconds()) + ", between " + span(time.leastSeconds()) + " and "
+                + span(time.mostSeconds());
+        return (clock.hasMeasuredTonight()
+                        ? "Saved: " + range + "."
+                        : "Saved: Foreflow cannot tell yet. It estimates " + range + ", if the disks seek."
+                                + " On flash, or on hosts that are short of cores, it may be nothing.")
+                + gap
                 + "\n  That is estimated from the seeks that long reads spared busy disks, and counts no gain from order or paths."
                 + "\n  The night ends that much sooner only if its last jobs waited for the earlier work, and not for the clock.";
     }
 
     /** Sets the estimates against what the clock showed on nights with no active agent. A night that was partly managed is of neither kind. */
-    private record Comparison(List<Earlier> unmanaged, List<Earlier> managed) {
+    private record Comparison(List<Earlier> unmanaged, List<Earlier> managed, Optional<Earlier> managedTonight) {
         static Comparison of(NightReport night) {
-            List<Earlier> nights = new ArrayList<>(night.earlier());
-            if (night.timeline().stream().allMatch(run -> run.longLived() || run.endMillis() != 0)) {
-                nights.add(new Earlier(
-                        night.startMillis(),
-                        night.endMillis(),
-                        (int) (night.saved().watchedJobs() + night.saved().unwatchedJobs()),
-                        night.saved()));
-            }
+            Optional<Earlier> tonight = Optional.of(new Earlier(
+                            night.startMillis(),
+                            night.endMillis(),
+                            (int) (night.saved().watchedJobs() + night.saved().unwatchedJobs()),
+                            night.saved()))
+                    .filter(whole ->
+                            night.timeline().stream().allMatch(run -> run.longLived() || run.endMillis() != 0));
+            List<Earlier> nights =
+                    Stream.concat(night.earlier().stream(), tonight.stream()).toList();
             return new Comparison(
                     nights.stream().filter(each -> each.saved().unmanaged()).toList(),
-                    nights.stream()
-                            .filter(each -> each.saved().watchedJobs() > 0
-                                    && each.saved().unmanagedJobs() == 0)
-                            .toList());
+                    nights.stream().filter(Comparison::isManaged).toList(),
+                    tonight.filter(Comparison::isManaged));
         }
 
-        /** Whether the saving by the clock lies outside the estimates' range, by a second or more. */
-        boolean contradictsEstimates() {
-            if (unmanaged.isEmpty() || managed.isEmpty()) {
-                return false;
-            }
-            double seconds = mean(unmanaged, SavingWords::seconds) - mean(managed, SavingWords::seconds);
-            return seconds <= mean(managed, each -> each.saved().time().leastSeconds()) - 1
-                    || seconds >= mean(managed, each -> each.saved().time().mostSeconds()) + 1;
+        private static boolean isManaged(Earlier night) {
+            return night.saved().watchedJobs() > 0 && night.saved().unmanagedJobs() == 0;
+        }
+
+        boolean hasMeasuredTonight() {
+            return !unmanaged.isEmpty() && managedTonight.isPresent();
+        }
+
+        /** Whether the saving by the clock lies outside the range by a second or more, for tonight or for the mean night. */
+        boolean contradicts(Figure tonight) {
+            return Stream.of(managed, managedTonight.stream().toList())
+                    .filter(nights -> !nights.isEmpty() && !unmanaged.isEmpty())
+                    .anyMatch(nights -> {
+                        double seconds = mean(unmanaged, SavingWords::seconds) - mean(nights, SavingWords::seconds);
+                        // A night that was longer has saved nothing, too.
+                        return (tonight.seconds() >= 1
+                                        && seconds
+                                                <= mean(nights, each -> each.saved()
+                                                                .time()
+                                                                .leastSeconds())
+                                                        - 1)
+                                || seconds
+                                        >= mean(nights, each -> each.saved()
+                                                        .time()
+                                                        .mostSeconds())
+                                                + 1;
+                    });
         }
 
         String words(Saved tonight) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Nights;
 import io.foreflow.controller.planner.jobs.RunLog;
+import io.foreflow.controller.planner.jobs.Savings.Figure;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
 import java.util.List;
@@ -24,6 +25,7 @@ class SavingsTest {
     private int hosts = 4;
     private long incarnation = 1;
     private double savedSeconds = 5000;
+    private boolean hasUncountedDisks;
 
     @Test
     void jobsThatOverlapCountOnceAndTheFigureOutlivesTheLeader() {
@@ -39,8 +41,7 @@ class SavingsTest {
 
         leader = elect();
 
-        assertThat(night())
-                .contains("Saved: about 0:02:00, between 0:00:30 and 0:08:00.\n", "from the seeks", "mode observe");
+        assertThat(night()).contains("about 0:02:00, between 0:00:30 and 0:08:00,", "from the seeks", "mode observe");
     }
 
     @Test
@@ -62,6 +63,21 @@ class SavingsTest {
         work(100, 0);
         end(job);
 
+        assertThat(night()).contains("Saved: nothing at the disks");
+    }
+
+    @Test
+    void whatUncountedDisksSavedIsNotKnownForAsLongAsThereAreAny() {
+        hasUncountedDisks = true;
+        run("a", 100, 0);
+        assertThat(leader.savings().tonight(nowMillis).partial()).isTrue();
+        assertThat(night()).contains("Saved: Foreflow cannot tell, since").doesNotContain("nothing");
+        run("b", 100, 0.5);
+        assertThat(night()).contains("about 0:00:50", "leaves out some hosts' disks");
+
+        hasUncountedDisks = false;
+        nowMillis += DAY;
+        run("a", 100, 0);
         assertThat(night()).contains("Saved: nothing at the disks");
     }
 
@@ -147,7 +163,8 @@ class SavingsTest {
         "1390, 0.1, false",
         "1500, 0.1, true",
         "900, 0, false",
-        "1000, 0, false"
+        "1000, 0, false",
+        "1100, 0, true"
     })
     void noRangeIsGivenThatTheClockContradicts(int unmanagedSeconds, double savedEachSecond, boolean contradicts) {
         mode = "observe";
@@ -158,6 +175,34 @@ class SavingsTest {
 
         assertThat(night().contains("cannot tell")).isEqualTo(contradicts);
         assertThat(night().contains("between")).isEqualTo(!contradicts && savedEachSecond > 0);
+    }
+
+    /** On slow flash, and on flash whose host is short of cores, agents estimate as much as on a disk that seeks. */
+    @Test
+    void norOneThatTheClockHasNotBorneOut() {
+        run("a", 1000, 0.1);
+
+        assertThat(night()).contains("Saved: Foreflow cannot tell yet.", "it may be nothing");
+    }
+
+    @Test
+    void everyRangeThatIsStatedHoldsWhatItsNightSavedByTheClock() {
+        mode = "observe";
+        run("a", 1000, 0);
+        mode = "active";
+        int stated = 0;
+        for (int night = 1; night <= 5; night++) {
+            nowMillis = (20_000 + night) * DAY;
+            int measured = night % 2 == 0 ? 0 : 200;
+            run("a", 1000 - measured, 0.1);
+
+            if (!night().contains("Saved: Foreflow cannot tell")) {
+                Figure said = leader.night(0).orElseThrow().saved().time();
+                assertThat((double) measured).isBetween(said.leastSeconds(), said.mostSeconds());
+                stated++;
+            }
+        }
+        assertThat(stated).isEqualTo(3);
     }
 
     @Test
@@ -211,6 +256,7 @@ class SavingsTest {
                     .setIncarnation(incarnation)
                     .setMode(mode)
                     .addAllTrial(trial)
+                    .setHasUncountedDisks(hasUncountedDisks)
                     .setSavedSeconds(savedSeconds);
             int connected = hosts;
             leader.savings().setConnected(host -> host < connected, nowMillis);

@@ -45,6 +45,10 @@ public final class Tls {
     static final String PROTOCOL = "TLSv1.3";
 
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
+
+    /** Until when each warning is not repeated. A process has one log, however often it reads its files. */
+    private static final Map<String, Instant> WARNED = new ConcurrentHashMap<>();
+
     private static final int RELOAD_MILLIS = 2000;
     private static final Duration REFUSAL_REPEAT = Duration.ofMinutes(1);
     private static final Duration EXPIRY_REPEAT = Duration.ofDays(1);
@@ -82,8 +86,6 @@ public final class Tls {
     private final CurrentCertificates current;
     private final Optional<AcceptedTrust> record;
     private final Set<PeerCheck> peers = ConcurrentHashMap.newKeySet();
-    /** Until when each warning is not repeated. */
-    private final Map<String, Instant> warned = new ConcurrentHashMap<>();
 
     private volatile Loaded loaded;
     private volatile List<X509Certificate> former = List.of();
@@ -220,11 +222,11 @@ public final class Tls {
     }
 
     /** Nodes retry many times a second, so each warning has a quiet time, and there are only so many at once. */
-    private void warn(String warning, Duration quiet) {
+    private static void warn(String warning, Duration quiet) {
         Instant now = Instant.now();
-        warned.values().removeIf(now::isAfter);
-        if ((warned.size() < WARNINGS_MAX || quiet.equals(EXPIRY_REPEAT))
-                && warned.putIfAbsent(warning, now.plus(quiet)) == null) {
+        WARNED.values().removeIf(now::isAfter);
+        if ((WARNED.size() < WARNINGS_MAX || quiet.equals(EXPIRY_REPEAT))
+                && WARNED.putIfAbsent(warning, now.plus(quiet)) == null) {
             LOG.warn("{}", warning);
         }
     }

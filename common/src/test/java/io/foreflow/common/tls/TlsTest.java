@@ -40,6 +40,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 class TlsTest {
     private static final NodeId SERVER = new NodeId(NodeId.Role.CONTROLLER, 0);
@@ -66,6 +68,17 @@ class TlsTest {
     @AfterEach
     void stop() {
         Network.stop(loop);
+    }
+
+    @Test
+    @StdIo
+    void aProcessThatReadsItsFilesSeveralTimesWarnsOfTheirExpiryOnce(StdErr log) throws IOException {
+        TlsFiles files = Authority.in(directory).signingFor(Duration.ofDays(2)).issue(FIRST);
+
+        Tls.of(files);
+        Tls.of(files);
+
+        assertThat(log.capturedString()).containsOnlyOnce(files.certificate() + " expires at");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.foreflow.agent.doctor;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.agent.hooks.HookStatus;
 import io.foreflow.hook.protocol.Door;
 import java.io.File;
 import java.io.IOException;
@@ -88,9 +89,16 @@ record HookChecks(File directory, JsonNode status, Findings findings) {
                     "no shuffle service is connected through its hook",
                     "start the service with the hook, or run 'foreflow hook --dir " + directory + " --attach PID'");
         }
+        List<JsonNode> ofShuffles = servers.stream()
+                .filter(server -> !HookStatus.isDataNode(server.path("serving")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .toList()))
+                .toList();
         if (needsOne
-                && !servers.isEmpty()
-                && servers.stream().noneMatch(server -> server.path("trusted").asBoolean())) {
+                && !ofShuffles.isEmpty()
+                && ofShuffles.stream()
+                        .noneMatch(server -> server.path("trusted").asBoolean())) {
             findings.warn(
                     "the connected hooks are believed only about their own users' files",
                     "run the shuffle service as the owner of the local directories, or as the agent's user");

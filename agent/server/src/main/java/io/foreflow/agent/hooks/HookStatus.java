@@ -22,10 +22,8 @@ public record HookStatus(
      * @param serving each framework that it has found, with its version
      */
     public record Server(long pid, int uid, boolean trusted, List<String> serving, List<Aside> stoodAside) {
-        /** Whether it has found a DataNode, and no shuffle server. */
         boolean isDataNode() {
-            return !serving.isEmpty()
-                    && serving.stream().allMatch(server -> server.startsWith(BlockCall.FRAMEWORK + " "));
+            return HookStatus.isDataNode(serving);
         }
 
         /** Whether it has left a framework's server alone, and found no other. */
@@ -41,6 +39,11 @@ public record HookStatus(
         public String describe() {
             return "leaves " + (wholly ? "" : "some fetches of ") + framework + " alone: " + why;
         }
+    }
+
+    /** Whether a hook that serves these has found a DataNode, and no shuffle server. */
+    public static boolean isDataNode(List<String> serving) {
+        return !serving.isEmpty() && serving.stream().allMatch(server -> server.startsWith(BlockCall.FRAMEWORK + " "));
     }
 
     /** How many hooks tell the agent of their servers' fetches. */

@@ -3,6 +3,7 @@ package io.foreflow.agent.measure;
 import io.foreflow.agent.frameworks.files.BlockDevice;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class Devices {
     /**
      * Their counters at one moment.
      *
-     * @param uncounted the directories whose reads no device counts, as on ZFS or Btrfs
+     * @param uncounted the directories whose reads no device counts, as on ZFS or an overlay
      * @param readAheadBytes the most that Linux reads ahead in any of the directories
      */
     public record Reading(Map<Path, DeviceCounts> byDevice, List<String> uncounted, long readAheadBytes) {
@@ -64,41 +65,65 @@ public final class Devices {
     }
 
     static Reading read(List<Path> directories) {
+        return read(directories, BlockDevice.BTRFS_POOLS);
+    }
+
+    static Reading read(List<Path> directories, Path pools) {
         Map<Path, DeviceCounts> byDevice = new HashMap<>();
         List<String> uncounted = new ArrayList<>();
         long readAheadBytes = PAGE_BYTES;
         for (Path directory : directories) {
             try {
                 Path description = new BlockDevice(directory).description();
-                // What is in memory is known to cost no read.
-                if (Files.exists(description)
-                        || !Files.getFileStore(directory).type().equals("tmpfs")) {
+                if (Files.exists(description)) {
                     byDevice.putAll(beneath(description));
-                    String kilobytes = Files.readString(wholeOf(description).resolve("queue/read_ahead_kb"));
-                    readAheadBytes = Math.max(readAheadBytes, Long.parseLong(kilobytes.strip()) << 10);
+                    readAheadBytes = Math.max(
+                            readAheadBytes, readAheadOf(wholeOf(description).resolve("queue")));
+                    continue;
+                }
+                FileStore store = Files.getFileStore(directory);
+                // What is in memory is known to cost no read.
+                if (!store.type().equals("tmpfs")) {
+                    Path pool = BlockDevice.findPool(Path.of(store.name()), pools)
+                            .orElseThrow(() -> new IOException(store + " has no device"));
+                    byDevice.putAll(beneathAll(pool.resolve("devices")));
+                    readAheadBytes = Math.max(readAheadBytes, readAheadOf(pool.resolve("bdi")));
                 }
             } catch (IOException e) {
-                uncounted.add(directory.toString());
+                if (!Files.notExists(directory)) {
+                    uncounted.add(directory.toString());
+                }
             }
         }
         return new Reading(byDevice, uncounted, readAheadBytes);
     }
 
+    private static long readAheadOf(Path settings) throws IOException {
+        return Long.parseLong(
+                        Files.readString(settings.resolve("read_ahead_kb")).strip())
+                << 10;
+    }
+
     /** Partitions share their disk's head. An array or a logical volume is as fast as its disks together, however they seek. */
     static Map<Path, DeviceCounts> beneath(Path description) throws IOException {
         Path disk = wholeOf(description);
-        Map<Path, DeviceCounts> found = new HashMap<>();
-        try (Stream<Path> members = Files.list(disk.resolve("slaves"))) {
-            for (Path member : members.toList()) {
-                found.putAll(beneath(member));
-            }
-        }
+        Map<Path, DeviceCounts> found = beneathAll(disk.resolve("slaves"));
         if (!found.isEmpty()) {
             return found;
         } else if (Files.readString(disk.resolve("queue/iostats")).strip().equals("0")) {
             throw new IOException(disk + " keeps no counts");
         }
         return Map.of(disk, DeviceCounts.parse(Files.readString(disk.resolve("stat"))));
+    }
+
+    private static Map<Path, DeviceCounts> beneathAll(Path devices) throws IOException {
+        Map<Path, DeviceCounts> found = new HashMap<>();
+        try (Stream<Path> members = Files.list(devices)) {
+            for (Path member : members.toList()) {
+                found.putAll(beneath(member));
+            }
+        }
+        return found;
     }
 
     private static Path wholeOf(Path description) throws IOException {

@@ -127,6 +127,7 @@ public final class FetchMeter implements Observer {
                 .setTraffic(totals.traffic())
                 .setWaits(totals.waits())
                 .setSavedSeconds(saved.seconds())
+                .setHasUncountedDisks(saved.hasUncountedDisks())
                 .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(longestHold.nanos()))
                 .build();
     }

@@ -26,6 +26,8 @@ public final class SavedTime {
     private long periodBytes;
     private long creditedBytes;
     private double seconds;
+    private boolean hasLooked;
+    private boolean hasUncountedDisks;
 
     /** The agent has had a disk read so much in one run, for readers that take {@code blockBytes} at a time. */
     public void readInOneRun(long bytes, long blockBytes) {
@@ -38,7 +40,9 @@ public final class SavedTime {
     }
 
     boolean wantsReading(long nowNanos) {
-        return last == null ? periodBytes > 0 : nowNanos - lastNanos >= PERIOD_NANOS;
+        boolean isDue = nowNanos - lastNanos >= PERIOD_NANOS;
+        // A directory may yet get another mount.
+        return last == null ? periodBytes > 0 || !hasLooked || (hasUncountedDisks && isDue) : isDue;
     }
 
     /** @param busyNanos for how long loads have ever waited, summed over the disks */
@@ -64,6 +68,8 @@ public final class SavedTime {
             creditedBytes += periodBytes;
         }
         last = periodBytes > 0 ? now : null;
+        hasLooked = true;
+        hasUncountedDisks = !now.uncounted().isEmpty();
         lastNanos = nowNanos;
         lastBusyNanos = busyNanos;
         readAheadBytes = (double) now.readAheadBytes();
@@ -83,6 +89,11 @@ public final class SavedTime {
             creditedBytes -= takenBackBytes;
         }
         lastWastedBytes = wastedBytes;
+    }
+
+    /** Whether {@link #seconds} leaves out directories whose reads no device counts. */
+    public boolean hasUncountedDisks() {
+        return hasUncountedDisks;
     }
 
     /** Since the agent started. */

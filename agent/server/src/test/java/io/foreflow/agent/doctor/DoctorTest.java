@@ -91,7 +91,13 @@ class DoctorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"zfs, cannot read ahead", "tmpfs, nothing to gain", "btrfs, cannot judge", "nfs4, not been tried"})
+    @CsvSource({
+        "zfs, cannot read ahead",
+        "tmpfs, nothing to gain",
+        "overlay, cannot judge",
+        "btrfs, noticed late",
+        "nfs4, not been tried"
+    })
     void namesAFileSystemThatDefeatsTheAgent(String type, String drawback) throws IOException {
         fileSystem = type;
         assertProblems("", drawback);

@@ -180,6 +180,18 @@ class HookChecksTest {
     }
 
     @Test
+    void aDataNodesUserIsNoFaultOfTheShuffleServices() throws IOException {
+        var dataNode = new HookStatus.Server(2, 2, false, List.of("hdfs 3.5.0"), List.of());
+        assertProblemsWith(List.of(dataNode), "FAIL no shuffle service is connected");
+    }
+
+    @Test
+    void norDoesItMakeUpForAShuffleServiceThatIsNotBelieved() throws IOException {
+        var dataNode = new HookStatus.Server(2, 2, true, List.of("hdfs 3.5.0"), List.of());
+        assertProblemsWith(List.of(dataNode, server(false)), "believed only about");
+    }
+
+    @Test
     void followsADataNodeFromNoHookToOneThatIsConnectedAndReadable() throws IOException {
         Path blocks = host.directory.resolve("blocks");
         host.write(

@@ -147,10 +147,7 @@ class ObservationTest {
     @Test
     void readsTheWholeDisksBeneathAVolumeAndItsPartitions(@TempDir Path sys) throws IOException {
         for (String device : List.of("sda", "sdb", "md0")) {
-            Files.createDirectories(sys.resolve(device + "/slaves"));
-            Files.writeString(
-                    Files.createDirectory(sys.resolve(device + "/queue")).resolve("iostats"), "1\n");
-            Files.writeString(sys.resolve(device + "/stat"), "   1 2 3 4   5 6 7 8 9 10 11\n");
+            describeDisk(sys.resolve(device));
         }
         Path partition = Files.createDirectory(sys.resolve("sda/sda1"));
         Files.createFile(partition.resolve("partition"));
@@ -168,6 +165,29 @@ class ObservationTest {
     @Test
     void namesADirectoryThatHasNoDevice() {
         assertThat(Devices.read(List.of(Path.of("/proc"))).uncounted()).containsExactly("/proc");
+    }
+
+    /** Like Btrfs, /proc has no device of its own. */
+    @Test
+    void readsTheDevicesOfAPoolAndItsOwnReadAhead(@TempDir Path sys) throws IOException {
+        Path pool = sys.resolve("btrfs/own");
+        Path member = describeDisk(sys.resolve("sda"));
+        String source =
+                Path.of(Files.getFileStore(Path.of("/proc")).name()).toFile().getName();
+        Files.createSymbolicLink(
+                Files.createDirectories(pool.resolve("devices")).resolve(source), member);
+        Files.writeString(Files.createDirectory(pool.resolve("bdi")).resolve("read_ahead_kb"), "4096\n");
+
+        assertThat(Devices.read(List.of(Path.of("/proc"), sys.resolve("not yet made")), sys.resolve("btrfs")))
+                .isEqualTo(new Devices.Reading(
+                        Map.of(member, new DeviceCounts(1, 3 * 512, 7 * 512, 4, 8, 10)), List.of(), 4 << 20));
+    }
+
+    private static Path describeDisk(Path disk) throws IOException {
+        Files.createDirectories(disk.resolve("slaves"));
+        Files.writeString(Files.createDirectory(disk.resolve("queue")).resolve("iostats"), "1\n");
+        Files.writeString(disk.resolve("stat"), "   1 2 3 4   5 6 7 8 9 10 11\n");
+        return disk;
     }
 
     @Test

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SavedTimeTest {
     private static final long MB = 1_000_000;
@@ -71,13 +70,16 @@ class SavedTimeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells whether such a disk seeks", withExceptions = AssertionError.class)
-    void aBusyDiskThatNoDeviceCountsSavesAsMuch() {
-        saved.readInOneRun(151 * MB, 151 * MB);
-        saved.endPeriod(
-                new Devices.Reading(Map.of(), List.of("/tank"), MB), 10_000_000_000L, nowNanos + 10_000_000_000L);
+    void aDiskThatNoDeviceCountsIsToldOfThoughNothingIsLoadedFromIt() {
+        SavedTime idle = new SavedTime();
+        assertThat(idle.wantsReading(0)).isTrue();
+        idle.endPeriod(new Devices.Reading(Map.of(), List.of("/tank"), MB), 0, 0);
+        assertThat(idle.hasUncountedDisks()).isTrue();
 
-        assertThat(saved.seconds()).isBetween(0.99, 1.0);
+        assertThat(idle.wantsReading(2_000_000_000L)).isTrue();
+        idle.endPeriod(new Devices.Reading(Map.of(), List.of(), MB), 0, 2_000_000_000L);
+        assertThat(idle.hasUncountedDisks()).isFalse();
+        assertThat(idle.wantsReading(100_000_000_000L)).isFalse();
     }
 
     @Test

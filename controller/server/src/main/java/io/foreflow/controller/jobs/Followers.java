@@ -54,10 +54,6 @@ final class Followers implements AutoCloseable {
         health.removeGauges();
     }
 
-    private boolean storeListed(List<JobRun> listed) {
-        return store.commitAll(() -> foresight.newsIn(listed));
-    }
-
     private final class Follower {
         private final JobSource source;
 
@@ -102,8 +98,16 @@ final class Followers implements AutoCloseable {
             }
         }
 
+        private boolean storeListed(List<JobRun> listed) {
+            health.notAsking(source);
+            return store.commitAll(() -> foresight.newsIn(listed));
+        }
+
         private void list() throws IOException {
-            List<JobRun> listed = source.list(endedMillis, Followers.this::storeListed);
+            List<JobRun> listed = source.list(endedMillis, soFar -> {
+                storeListed(soFar);
+                health.asking(source);
+            });
             if (storeListed(listed)) {
                 // One end that is dated far ahead must not hide those to come.
                 endedMillis = Math.min(

@@ -55,6 +55,10 @@ final class JobSource {
         return url.endsWith(".txt");
     }
 
+    boolean mayAskKdc() {
+        return reader.hasKerberos() && url.startsWith("http");
+    }
+
     /** Whether it was a standby Spark master when last listed. YARN's standbys redirect to the active one. */
     boolean isStandby() {
         return isStandby;

@@ -1,8 +1,10 @@
 package io.foreflow.controller.jobs;
 
 import io.foreflow.controller.jobs.SourceFailure.Cause;
+import io.foreflow.controller.planner.jobs.Foresight;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,15 +20,22 @@ import org.slf4j.LoggerFactory;
 final class SourceHealth {
     private static final Logger LOG = LoggerFactory.getLogger(SourceHealth.class);
 
-    /** An answer that trickles never times out. */
-    private static final long READING_MAX_MILLIS = 60_000;
+    /** An answer that trickles never times out, and a KDC only after minutes. This is over before any job is missed. */
+    private static final Duration LISTING_MAX =
+            Foresight.UNLISTED_MAX.minus(Foresight.LISTING_PERIOD).minusSeconds(1);
+
+    /** A saved log may be large, and keeps no job running. */
+    private static final Duration RESTORING_MAX = Duration.ofMinutes(1);
+
+    /** One that has not been answered, and what is said of it after {@code dueMillis}. */
+    private record Question(long dueMillis, SourceFailure failure) {}
 
     private final List<String> urls;
     private final LongSupplier wallMillis;
     private final MeterRegistry metrics;
     private final List<Gauge> gauges = new ArrayList<>();
     private final Map<String, SourceFailure> failures = new HashMap<>();
-    private final Map<String, Long> askedMillis = new HashMap<>();
+    private final Map<String, Question> open = new HashMap<>();
     /** Those that have answered or failed in this term. */
     private final Set<String> heard = new HashSet<>();
     /** The resource managers that listed their jobs when last asked. */
@@ -54,7 +63,20 @@ final class SourceHealth {
     }
 
     synchronized void asking(JobSource source) {
-        askedMillis.put(source.url, wallMillis.getAsLong());
+        long nowMillis = wallMillis.getAsLong();
+        Duration patience = source.isSaved() ? RESTORING_MAX : LISTING_MAX;
+        String detail = (source.mayAskKdc() ? "its answer, or the KDC's," : "its answer") + " has not ended in "
+                + patience.toSeconds() + " s";
+        open.put(
+                source.url,
+                new Question(
+                        nowMillis + patience.toMillis(),
+                        new SourceFailure(SourceReader.withoutSecrets(source.url), Cause.TIMEOUT, detail, nowMillis)));
+    }
+
+    /** The time until it is asked again is not the source's. */
+    synchronized void notAsking(JobSource source) {
+        open.remove(source.url);
     }
 
     /** A standby of Spark's lists nothing, which is a failure only while no other source lists the present. */
@@ -80,7 +102,7 @@ final class SourceHealth {
 
     /** For a replica that does not lead, and so knows nothing of the source. */
     synchronized void forget(JobSource source) {
-        askedMillis.remove(source.url);
+        open.remove(source.url);
         failures.remove(source.url);
         active.remove(source.url);
         heard.remove(source.url);
@@ -92,18 +114,15 @@ final class SourceHealth {
     }
 
     private synchronized Optional<SourceFailure> failureOf(String url) {
-        return Optional.ofNullable(askedMillis.get(url))
-                .filter(millis -> wallMillis.getAsLong() - millis > READING_MAX_MILLIS)
-                .map(millis -> new SourceFailure(
-                        SourceReader.withoutSecrets(url),
-                        Cause.TIMEOUT,
-                        "its answer has not ended in a minute",
-                        millis))
-                .or(() -> Optional.ofNullable(failures.get(url)));
+        Optional<SourceFailure> overdue = Optional.ofNullable(open.get(url))
+                .filter(question -> wallMillis.getAsLong() > question.dueMillis)
+                .map(Question::failure);
+        // A cause that changed with each try would raise no alert.
+        return Optional.ofNullable(failures.get(url)).or(() -> overdue);
     }
 
     private void note(String url, Optional<SourceException> problem) {
-        askedMillis.remove(url);
+        open.remove(url);
         String shown = SourceReader.withoutSecrets(url);
         SourceFailure before = failures.remove(url);
         if (problem.isPresent()) {

@@ -38,6 +38,10 @@ final class SourceReader {
         this.kerberos = kerberos.map(Kerberos::new);
     }
 
+    boolean hasKerberos() {
+        return kerberos.isPresent();
+    }
+
     /** Blocks. */
     SourceAnswer read(String url) throws IOException {
         return read(URI.create(url), REDIRECTS_MAX);

@@ -14,6 +14,7 @@ import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Nights;
 import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.lab.fixtures.Ports;
+import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -170,6 +171,30 @@ class FailingSourcesTest {
             assertThat(failure.cause()).isEqualTo(Cause.TIMEOUT);
             assertThat(failure.source()).isEqualTo("http://***@127.0.0.1:1/apps?user.name=etl&delegation=***");
         });
+    }
+
+    /** A KDC that is paused keeps a question open for a minute and a half. */
+    @Test
+    void aSilentSourceIsNamedBeforeItsJobsCountAsFailed() {
+        millis.set(1000);
+        RunLog log = new RunLog();
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, millis::get, Foresight.Learning.AT_ONCE);
+        List<JobRun> running = List.of(JobRun.newBuilder().setId("a").build());
+        foresight.newsIn(running).ifPresent(log::apply);
+        foresight.newsIn(running).ifPresent(log::apply);
+        SourceHealth health = healthOf(List.of(urlOf(YARN)));
+        millis.addAndGet(Foresight.LISTING_PERIOD.toMillis());
+
+        health.asking(Sources.at(urlOf(YARN)));
+        millis.addAndGet(5000);
+        assertThat(health.failures()).isEmpty();
+        millis.addAndGet(3000);
+        assertThat(foresight.newsIn(List.of())).isEmpty();
+        millis.addAndGet(1);
+
+        assertThat(foresight.newsIn(List.of()).orElseThrow().getRuns(0).getFailed())
+                .isTrue();
+        assertThat(health.failures()).extracting(SourceFailure::cause).containsExactly(Cause.TIMEOUT);
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,8 @@ import org.slf4j.LoggerFactory;
  * caches, so a hung device shows only here: it has requests in flight, and completes none. Safe from any thread.
  */
 public final class BlockDevice {
+    public static final Path BTRFS_POOLS = Path.of("/sys/fs/btrfs");
+
     private static final Path DEVICES = Path.of("/sys/dev/block");
     private static final long POLL_MILLIS = 50;
 
@@ -39,6 +42,15 @@ public final class BlockDevice {
     /** Where Linux describes it. That does not exist for Btrfs, tmpfs and overlays, which have no device of their own. */
     public Path description() throws IOException {
         return describe(devices, (Long) Files.getAttribute(directory, "unix:dev"));
+    }
+
+    /** Where, among the pools, Linux describes the Btrfs that was mounted from this device. */
+    public static Optional<Path> findPool(Path source, Path pools) throws IOException {
+        String name = String.valueOf(Deployment.real(source).orElse(source).getFileName());
+        try (Stream<Path> all = Files.list(pools)) {
+            return all.filter(pool -> Files.exists(pool.resolve("devices").resolve(name)))
+                    .findFirst();
+        }
     }
 
     /** Where Linux describes the device with this {@code st_dev}, if there is one. */

@@ -1,10 +1,8 @@
 package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.frameworks.files.BlockDevice;
-import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.measure.DeviceCounts;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +38,7 @@ record Device(long pieceBytes, @Nullable Path stat, List<Path> watched, boolean 
             FileStore store = Files.getFileStore(file);
             return LAYERED_TYPES.contains(store.type())
                     ? anyOf(Path.of("/sys/block"))
-                    : poolOf(Path.of(store.name()), Path.of("/sys/fs/btrfs"));
+                    : poolOf(Path.of(store.name()), BlockDevice.BTRFS_POOLS);
         } catch (IOException e) {
             return UNKNOWN;
         }
@@ -48,15 +46,10 @@ record Device(long pieceBytes, @Nullable Path stat, List<Path> watched, boolean 
 
     /** The Btrfs that was mounted from this device, among those that Linux describes there. */
     static Device poolOf(Path source, Path pools) throws IOException {
-        String name = String.valueOf(Deployment.real(source).orElse(source).getFileName());
-        try (DirectoryStream<Path> all = Files.newDirectoryStream(pools)) {
-            for (Path pool : all) {
-                if (Files.exists(pool.resolve("devices").resolve(name))) {
-                    return new Device(UNKNOWN.pieceBytes, null, statsIn(pool.resolve("devices")), true);
-                }
-            }
-        }
-        return UNKNOWN;
+        Optional<Path> pool = BlockDevice.findPool(source, pools);
+        return pool.isEmpty()
+                ? UNKNOWN
+                : new Device(UNKNOWN.pieceBytes, null, statsIn(pool.get().resolve("devices")), true);
     }
 
     /** One or more of the devices that Linux describes there. */

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
 public final class Foresight {
     /** How often a leader asks the resource manager for its jobs. */
     public static final Duration LISTING_PERIOD = Duration.ofSeconds(2);
+
+    /** A running job that none has listed for longer is taken to have failed. */
+    public static final Duration UNLISTED_MAX = LISTING_PERIOD.multipliedBy(5);
 
     /** Who makes the {@linkplain #survey surveys} that the planner goes by. */
     public enum Learning {
@@ -87,17 +91,11 @@ public final class Foresight {
         // Several namespaces may claim an id that the log has yet to hear of.
         Map<String, String> firstClaims = new HashMap<>();
         listed.stream()
-                .filter(Foresight::isInPods)
+                .filter(run -> PodApplication.of(run).name().equals(run.getId()))
                 .sorted(RunLog.BY_START)
                 .forEachOrdered(run -> firstClaims.putIfAbsent(log.idOf(run.getId()), run.getId()));
         return listings.newsIn(
                 listed.stream().map(run -> underKeptId(run, firstClaims)).toList(), wallMillis.getAsLong());
-    }
-
-    private static boolean isInPods(JobRun run) {
-        return PodApplication.parse(run.getId())
-                .filter(pod -> pod.namespace().equals(run.getUser()))
-                .isPresent();
     }
 
     private JobRun underKeptId(JobRun run, Map<String, String> firstClaims) {
@@ -105,10 +103,6 @@ public final class Foresight {
         return run.getId().equals(firstClaims.get(id))
                 ? run.toBuilder().setId(id).build()
                 : run;
-    }
-
-    private ShuffleProgress underKeptId(ShuffleProgress shuffle) {
-        return shuffle.ofJob(log.idOf(shuffle.jobId()));
     }
 
     /** As {@link #newsIn}, for a log that was saved at some time. */
@@ -149,15 +143,20 @@ public final class Foresight {
     /** For the planner, once a round. */
     public synchronized Outlook outlook(List<ShuffleProgress> active) {
         long nowMillis = wallMillis.getAsLong();
-        times.noteRound(active.stream().map(this::underKeptId).toList(), nowMillis);
+        List<JobRun> runs =
+                active.stream().map(shuffle -> runOf(shuffle.jobId())).toList();
+        List<ShuffleProgress> underKeptIds = IntStream.range(0, runs.size())
+                .mapToObj(i -> active.get(i).ofJob(runs.get(i).getId()))
+                .toList();
+        times.noteRound(underKeptIds, nowMillis);
         if (learning == Learning.AT_ONCE) {
             survey();
         }
         Tonight tonight = survey.latest();
         matched.follow(rules.get(), active.size());
         return new Outlook(
-                active.stream()
-                        .map(shuffle -> prospectOf(underKeptId(shuffle), runOf(shuffle.jobId()), tonight, nowMillis))
+                IntStream.range(0, runs.size())
+                        .mapToObj(i -> prospectOf(underKeptIds.get(i), runs.get(i), tonight, nowMillis))
                         .toList(),
                 tonight.resemblesRoutine,
                 tonight.chainSeconds,

@@ -108,8 +108,8 @@ final class JobNames {
 
     private static boolean matchesPod(String pattern, JobRun run) {
         return PodApplication.parse(pattern)
-                .filter(pod -> pod.id().equals(run.getId())
-                        && (run.getUser().isEmpty() || run.getUser().equals(pod.namespace())))
+                .filter(pod ->
+                        run.getUser().isEmpty() ? pod.id().equals(run.getId()) : pod.equals(PodApplication.of(run)))
                 .isPresent();
     }
 

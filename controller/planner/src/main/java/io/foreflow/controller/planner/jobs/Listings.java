@@ -22,8 +22,6 @@ import java.util.stream.Stream;
  * lock, so it is never held while the whole log is gone through.
  */
 final class Listings {
-    private static final Duration UNLISTED_MAX = Foresight.LISTING_PERIOD.multipliedBy(5);
-
     /** Keeps a change far below the largest entry of the replicated log. */
     private static final int CHANGE_MAX_BYTES = 2_000_000;
 
@@ -175,7 +173,7 @@ final class Listings {
         List<JobRun> failed = new ArrayList<>();
         for (JobRun run : running) {
             long listedMillis = listedMillisById.computeIfAbsent(run.getId(), id -> nowMillis);
-            if (nowMillis - listedMillis > UNLISTED_MAX.toMillis()) {
+            if (nowMillis - listedMillis > Foresight.UNLISTED_MAX.toMillis()) {
                 failed.add(run.toBuilder()
                         .setEndMillis(listedMillis)
                         .setFailed(true)

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,9 @@ final class LongLived {
     private static final double LONG_ACROSS_NIGHTS = 0.5;
 
     private static final double LONG_WITHIN_A_NIGHT = 0.75;
+
+    /** A job that is up for more of the time from each start to the next is being restarted. */
+    private static final double SERIES_BUSY_SHARE = 0.9;
 
     /** A run and its restarts. */
     private record Stint(long startMillis, long endMillis, boolean hasEnded) {}
@@ -47,11 +51,18 @@ final class LongLived {
         names = new JobNames(nights.split(runs).values());
         knownUntilMillis =
                 runs.stream().mapToLong(JobRun::getStartMillis).reduce(nights.millisAt(tonight, 0), Math::max);
-        runs.stream().collect(Collectors.groupingBy(names::jobOf)).forEach((job, ofJob) -> {
+        Map<Identity, List<JobRun>> byJob = runs.stream().collect(Collectors.groupingBy(names::jobOf));
+        byJob.forEach((job, ofJob) -> {
             if (areMostlyLong(ofJob)) {
                 jobs.put(job, ofJob.get(ofJob.size() - 1));
             }
         });
+        // The newest night has only begun, and the oldest may have been seen only in part.
+        long nightsOfABatch = Math.max(1, Math.min(2, countNights(runs) - 2));
+        if (!jobs.isEmpty()
+                && byJob.values().stream().noneMatch(ofJob -> countNights(batchOf(ofJob)) >= nightsOfABatch)) {
+            byJob.entrySet().stream().filter(job -> isSeries(job.getValue())).forEach(job -> jobs.remove(job.getKey()));
+        }
     }
 
     boolean includes(JobRun run) {
@@ -91,7 +102,7 @@ final class LongLived {
         List<Stint> stints = new ArrayList<>();
         boolean mayGoOn = false;
         for (JobRun run : ofJob) {
-            Stint alone = new Stint(run.getStartMillis(), endMillisOf(run), run.getEndMillis() != 0);
+            Stint alone = stintOf(run);
             if (mayGoOn && Math.abs(alone.startMillis - stints.get(stints.size() - 1).endMillis) <= restartMillis) {
                 stints.add(new Stint(stints.remove(stints.size() - 1).startMillis, alone.endMillis, alone.hasEnded));
             } else {
@@ -121,6 +132,32 @@ final class LongLived {
                                 .map(stint -> nights.numberAt(stint.startMillis))
                                 .distinct()
                                 .count();
+    }
+
+    private long countNights(List<JobRun> runs) {
+        return runs.stream()
+                .mapToLong(run -> nights.numberAt(run.getStartMillis()))
+                .distinct()
+                .count();
+    }
+
+    /** Whether most of its runs are short and end well, with a rest before the next. With no other batch, such a job is the batch. */
+    private boolean isSeries(List<JobRun> ofJob) {
+        long rested = IntStream.range(1, ofJob.size())
+                .filter(next -> {
+                    JobRun run = ofJob.get(next - 1);
+                    long turnMillis = ofJob.get(next).getStartMillis() - run.getStartMillis();
+                    return !run.getFailed()
+                            && !isLong(stintOf(run))
+                            && (double) (endMillisOf(run) - run.getStartMillis())
+                                    < SERIES_BUSY_SHARE * (double) turnMillis;
+                })
+                .count();
+        return 2 * rested > ofJob.size();
+    }
+
+    private Stint stintOf(JobRun run) {
+        return new Stint(run.getStartMillis(), endMillisOf(run), run.getEndMillis() != 0);
     }
 
     private boolean areOnOneSchedule(JobRun one, JobRun other) {

@@ -44,7 +44,7 @@ final class Management {
     }
 
     boolean hasManaged(JobRun run) {
-        return Stream.of(EVERY_JOB, run.getId(), new PodApplication(run.getId(), run.getUser()).name())
+        return Stream.of(EVERY_JOB, run.getId(), PodApplication.of(run).name())
                 .anyMatch(job -> untilMillis.getOrDefault(job, Long.MIN_VALUE) >= run.getStartMillis()
                         || managedJobs.entrySet().stream()
                                 .anyMatch(host -> host.getValue().contains(job) && isConnected.test(host.getKey())));

@@ -96,9 +96,7 @@ public final class RunLog {
     String idOf(String application) {
         return PodApplication.parse(application)
                 .filter(pod -> !byId.containsKey(application)
-                        && find(pod.id())
-                                .map(run -> run.getUser().equals(pod.namespace()))
-                                .orElse(true))
+                        && find(pod.id()).map(PodApplication::of).orElse(pod).equals(pod))
                 .map(PodApplication::id)
                 .orElseGet(() -> Shuffle.listedId(application));
     }

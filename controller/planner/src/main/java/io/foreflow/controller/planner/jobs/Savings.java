@@ -25,11 +25,15 @@ public final class Savings {
     /** Against unmanaged runs, the estimate has been off by nearly this much; see journal/what-was-saved.md. */
     private static final double DOUBT_FACTOR = 4;
 
-    /** An estimate in seconds, and its range. */
-    public record Figure(double seconds, double leastSeconds, double mostSeconds) {
-        static Figure of(double estimate) {
+    /**
+     * An estimate in seconds, and its range for disks that seek.
+     *
+     * @param partial it leaves out disks whose reads no device counts
+     */
+    public record Figure(double seconds, double leastSeconds, double mostSeconds, boolean partial) {
+        static Figure of(double estimate, boolean partial) {
             double seconds = Math.max(0, estimate);
-            return new Figure(seconds, seconds / DOUBT_FACTOR, seconds * DOUBT_FACTOR);
+            return new Figure(seconds, seconds / DOUBT_FACTOR, seconds * DOUBT_FACTOR, partial);
         }
     }
 
@@ -40,6 +44,8 @@ public final class Savings {
     private final NavigableMap<Long, Double> sumBySecond = new TreeMap<>();
     private Management management = new Management();
     private long sinceMillis;
+    /** Of the last report from a host with uncounted disks. */
+    private long partialMillis = Long.MIN_VALUE;
 
     private long countedSecond;
     private long hostsAtWork;
@@ -63,6 +69,7 @@ public final class Savings {
     public synchronized void take(int host, AgentReport report, long nowMillis) {
         Heard before = byHost.put(host, new Heard(report.getIncarnation(), report.getSavedSeconds(), nowMillis));
         management.take(host, report, nowMillis);
+        partialMillis = report.getHasUncountedDisks() ? nowMillis : partialMillis;
         if (countedSecond != nowMillis / 1000) {
             countedSecond = nowMillis / 1000;
             hostsAtWork = byHost.values().stream()
@@ -89,7 +96,8 @@ public final class Savings {
 
     /** Since tonight began, or since this leader did if that was later. */
     public synchronized Figure tonight(long nowMillis) {
-        return Figure.of(sum - sumAt(nights.millisAt(nights.numberAt(nowMillis), 0)));
+        long startMillis = nights.millisAt(nights.numberAt(nowMillis), 0);
+        return Figure.of(sum - sumAt(startMillis), partialMillis >= startMillis);
     }
 
     /** The run with its saving, if it ended while this leader heard from agents. */
@@ -105,13 +113,14 @@ public final class Savings {
                         .setSinceMillis(sinceMillis)
                         .setAtStartSeconds(sumAt(run.getStartMillis()))
                         .setAtEndSeconds(sumAt(run.getEndMillis()))
+                        .setPartial(partialMillis >= run.getStartMillis())
                         .setUnmanaged(!management.hasManaged(run)))
                 .build();
     }
 
     /** What was saved from the first of these runs' start to the last one's end, as far as leaders saw it. */
     static Figure during(Collection<JobRun> runs) {
-        return Figure.of(runs.stream()
+        double seconds = runs.stream()
                 .filter(JobRun::hasSaving)
                 .map(JobRun::getSaving)
                 .collect(Collectors.groupingBy(Saving::getSinceMillis))
@@ -125,7 +134,8 @@ public final class Savings {
                                 .mapToDouble(Saving::getAtStartSeconds)
                                 .min()
                                 .orElseThrow())
-                .sum());
+                .sum();
+        return Figure.of(seconds, runs.stream().anyMatch(run -> run.getSaving().getPartial()));
     }
 
     /** Whether one leader heard from agents from the run's start to its end. */

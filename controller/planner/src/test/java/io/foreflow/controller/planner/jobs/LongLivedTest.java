@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each night, extract and publish run from hour 1 to hour 4.5. Times are hours from tonight's start, and it is hour 3. */
 class LongLivedTest {
@@ -105,17 +104,6 @@ class LongLivedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "by its times it is a stream, unless the period is set",
-            withExceptions = AssertionError.class)
-    void aWholeBatchThatRecursHourlyIsForecast() {
-        IntStream.range(-120, (int) NOW).forEach(hour -> ran("load", hour, hour + 0.5));
-        ran("load", NOW - 0.01, Double.NaN);
-
-        assertThat(foresight.forecast().longLived()).isEmpty();
-    }
-
-    @Test
     void soIsOneThatHungUntilItsNextRunWasDue() {
         batch();
         ran("archive", 2 - 72, 8 - 72);
@@ -156,6 +144,44 @@ class LongLivedTest {
         IntStream.rangeClosed(1, 5).forEach(back -> ran("archive", 11.5 - 24 * back, 24.5 - 24 * back));
 
         assertThat(foresight.forecast().longLived()).containsExactly("archive");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aWholeBatchThatRecursHourlyIsForecast(boolean hasCompany) {
+        IntStream.range(-120, (int) NOW).forEach(hour -> {
+            ran("load", hour, hour + 0.5);
+            ran("report", hour + 0.5, hour + 0.6);
+        });
+        ran("load", NOW - 0.01, Double.NaN);
+        if (hasCompany) {
+            ran("server", -96, Double.NaN);
+            ran("query", -30, -29);
+        }
+
+        Forecast forecast = foresight.forecast();
+        assertThat(forecast.longLived()).isEqualTo(hasCompany ? List.of("server") : List.of());
+        assertThat(forecast.expectedEndMillis()).isCloseTo(millis(23.6), within(60_000L));
+        assertThat(foresight.night(1).orElseThrow().endMillis()).isEqualTo(millis(23.6 - 24));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 7.9, false", "1, 0.5, true", "24, 20, false"})
+    void aStreamIsNoBatchThoughNothingElseRuns(int everyHours, double upHours, boolean fails) {
+        for (int hour = -120; hour < 0; hour += everyHours) {
+            add("server", hour, hour + upHours, fails);
+        }
+
+        assertThat(foresight.forecast().longLived()).containsExactly("server");
+    }
+
+    @Test
+    void anHourlyJobDoesNotEndTheSecondNightOfABatch() {
+        IntStream.range(-30, (int) NOW).forEach(hour -> ran("load", hour, hour + 0.5));
+        ran("extract", 4 - 24, 6 - 24);
+
+        assertThat(foresight.forecast().longLived()).containsExactly("load");
+        assertThat(foresight.forecast().expectedEndMillis()).isCloseTo(millis(6), within(600_000L));
     }
 
     private void assertOnlyTheBatchCounts() {
