@@ -39,6 +39,13 @@ final class Caveats {
                         .filter(tonight::isMissed)
                         .map(Tonight.Part::name)
                         .toList());
+        name(
+                caveats,
+                "Taken for a new name of a job with a deadline. If it is other work, that job has not run",
+                tonight.parts.stream()
+                        .filter(part -> part.borrowsDeadline)
+                        .map(Tonight.Part::name)
+                        .toList());
         add(
                 caveats,
                 "Early for the second night, and taken to have moved. The range allows for a run at the usual time too",

@@ -4,6 +4,7 @@ import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleStep;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -17,7 +18,12 @@ final class Crowding {
 
     private final double[] loadSeconds;
 
+    /** Of the time in which any shuffle was being fetched, for each byte. Infinite if none was. */
+    final double secondsPerByte;
+
     Crowding(List<JobRun> runs) {
+        NavigableMap<Double, Double> lastFetchByFirst = new TreeMap<>();
+        double bytes = 0;
         NavigableMap<Double, Double> changes = new TreeMap<>();
         for (JobRun run : runs) {
             for (int i = 0; i < run.getShufflesCount(); i++) {
@@ -25,8 +31,11 @@ final class Crowding {
                 double first = firstFetchSeconds(run, i);
                 changes.merge(first, loadOf(step), Double::sum);
                 changes.merge(first + step.getFetchSeconds(), -loadOf(step), Double::sum);
+                lastFetchByFirst.merge(first, first + step.getFetchSeconds(), Math::max);
+                bytes += (double) step.getBytes();
             }
         }
+        secondsPerByte = bytes > 0 ? coveredSeconds(lastFetchByFirst) / bytes : Double.POSITIVE_INFINITY;
         seconds = changes.keySet().stream().mapToDouble(Double::doubleValue).toArray();
         double[] loads =
                 changes.values().stream().mapToDouble(Double::doubleValue).toArray();
@@ -47,6 +56,16 @@ final class Crowding {
         double first = firstFetchSeconds(run, shuffle);
         double others = (loadUntil(first + fetch) - loadUntil(first)) / fetch - loadOf(step);
         return Math.max(0, fetch / (1 + Math.max(0, others)) - step.getAloneSeconds());
+    }
+
+    private static double coveredSeconds(NavigableMap<Double, Double> endByStart) {
+        double covered = 0;
+        double reached = Double.NEGATIVE_INFINITY;
+        for (Map.Entry<Double, Double> span : endByStart.entrySet()) {
+            covered += Math.max(0, span.getValue() - Math.max(reached, span.getKey()));
+            reached = Math.max(reached, span.getValue());
+        }
+        return covered;
     }
 
     private double loadUntil(double change) {

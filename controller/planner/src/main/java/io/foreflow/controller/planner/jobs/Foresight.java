@@ -152,15 +152,17 @@ public final class Foresight {
         if (learning == Learning.AT_ONCE) {
             survey();
         }
-        Tonight tonight = survey.latest();
+        Survey.Result surveyed = survey.latest();
+        Tonight tonight = surveyed.tonight();
         matched.follow(rules.get(), active.size());
         return new Outlook(
                 IntStream.range(0, runs.size())
-                        .mapToObj(i -> prospectOf(underKeptIds.get(i), runs.get(i), tonight, nowMillis))
+                        .mapToObj(i -> prospectOf(underKeptIds.get(i), runs.get(i), surveyed, nowMillis))
                         .toList(),
                 tonight.resemblesRoutine,
                 tonight.chainSeconds,
-                tonight.comingBytes);
+                tonight.comingBytes,
+                tonight.routine.secondsPerByte);
     }
 
     /** For the planner, once it has added the bytes that are coming to those that it sees. */
@@ -282,17 +284,25 @@ public final class Foresight {
         return survey.renew(times, wallMillis).tonight().routine;
     }
 
-    private Prospect prospectOf(ShuffleProgress shuffle, JobRun run, Tonight tonight, long nowMillis) {
+    private Prospect prospectOf(ShuffleProgress shuffle, JobRun run, Survey.Result surveyed, long nowMillis) {
+        Tonight tonight = surveyed.tonight();
+        boolean isOfBatch = surveyed.runningBatchIds().contains(run.getId());
         JobRule rule = matched.of(run);
         double ageSeconds = (nowMillis - tonight.nowMillis) / 1e3;
         return tonight.partOf(shuffle.jobId())
                 .map(part -> {
                     double restSeconds = tonight.restOfJob(part, shuffle).seconds();
                     return new Prospect(
-                            rule, restSeconds + part.chainSeconds, part.dueSeconds - ageSeconds - restSeconds);
+                            rule,
+                            restSeconds + part.chainSeconds,
+                            part.dueSeconds - ageSeconds - restSeconds,
+                            isOfBatch);
                 })
                 .orElseGet(() -> new Prospect(
-                        rule, 0, tonight.deadlineSecondsOfStranger(run, matched.deadlineOf(run)) - ageSeconds));
+                        rule,
+                        0,
+                        tonight.deadlineSecondsOfStranger(run, matched.deadlineOf(run)) - ageSeconds,
+                        isOfBatch));
     }
 
     private JobRun runOf(String application) {

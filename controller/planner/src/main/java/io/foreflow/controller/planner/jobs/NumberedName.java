@@ -16,15 +16,30 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A job's name, cut at its numbers. A mask counts as a number, and so does the month in a date such as 09-Jan-2027.
+ * A job's name, cut at its numbers. A mask counts as a number, and so do a weekday and the month in a date such as 09-Jan-2027.
  *
  * @param shape the name with a mask for each number
  */
 record NumberedName(String shape, List<String> numbers) {
     static final String MASK = "#";
 
+    private static final String MONTH =
+            "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?"
+                    + "|oct(ober)?|nov(ember)?|dec(ember)?)(?=[-_ ]? ?\\d)";
+
+    private static final String SHORT_DAY = "(Mon|Tue|Wed|Thu|Fri|Sat|Sun)";
+
+    /** Written otherwise than with one capital, a short one is a weekday only beside a date. "sat_customer" is a table. */
+    private static final String WEEKDAY = String.join(
+            "|",
+            "(mon|tues|wednes|thurs|fri|satur|sun)day",
+            "(?-i:" + SHORT_DAY + ")",
+            SHORT_DAY + "(?=[-_ ,] ?([\\d#]|" + MONTH + "))",
+            "(?<=[\\d#][-_ ])" + SHORT_DAY);
+
+    /** A day of the month may be padded with a space. */
     private static final Pattern NUMBER = Pattern.compile(
-            "(?i)\\d+|(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?=[-_ ]?\\d)|" + MASK);
+            "(?i)(?<=[a-z] ) \\d(?!\\d)|\\d+|(?<![a-z])(" + MONTH + "|(" + WEEKDAY + ")(?![a-z]))|" + MASK);
 
     static NumberedName of(String name) {
         Matcher numbers = NUMBER.matcher(name);

@@ -183,9 +183,9 @@ final class RecurringJob {
                                 .sum());
     }
 
-    /** A run that ends in under a fifth of the usual time is other work. */
-    boolean mayBeRenamedTo(JobRun run) {
+    /** A run that ends in under a fifth of the usual time is other work. To meet a deadline for it takes half. */
+    boolean mayBeRenamedTo(JobRun run, boolean hasDeadline) {
         return run.getUser().equals(newest().getUser())
-                && (run.getEndMillis() == 0 || (run.getEndMillis() - run.getStartMillis()) / 1e3 >= tookSeconds / 5);
+                && (run.getEndMillis() == 0 || seconds(run) >= tookSeconds / (hasDeadline ? 2 : 5));
     }
 }

@@ -64,6 +64,9 @@ final class Routine {
     /** The mean length of a job. */
     final double jobSeconds;
 
+    /** See {@link Crowding#secondsPerByte}. */
+    final double secondsPerByte;
+
     /** How much a job's own work varies between nights: the deviation of the logarithm. Long jobs count for more. */
     final double variation;
 
@@ -104,6 +107,7 @@ final class Routine {
                     }
                 }));
         Crowding crowding = new Crowding(earlier);
+        secondsPerByte = crowding.secondsPerByte;
         runs.forEach((identity, ofJob) -> byIdentity.put(identity, new RecurringJob(identity, ofJob, crowding)));
         nightSeconds = RecurringJob.median(
                 byNight.values(),

@@ -4,8 +4,10 @@ import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the {@link Routine} and {@link Tonight} in step with the log, the rules and the clock. That takes a pass over every
@@ -17,8 +19,9 @@ final class Survey {
      *
      * @param runs those that began tonight, in the order of their starts
      * @param identified the same, as {@link Routine#identify} has them
+     * @param runningBatchIds of the running jobs that are no servers or streams, whenever they began
      */
-    record Result(Tonight tonight, List<JobRun> runs, Map<Identity, JobRun> identified) {}
+    record Result(Tonight tonight, List<JobRun> runs, Map<Identity, JobRun> identified, Set<String> runningBatchIds) {}
 
     private final RunLog log;
     private final Nights nights;
@@ -33,13 +36,13 @@ final class Survey {
         this.nights = nights;
         this.rules = rules;
         Routine none = routineOf(learntRuns, learntRules, 0);
-        latest =
-                new Result(tonightOf(none, Map.of(), new ShuffleTimes(log, nowMillis), nowMillis), List.of(), Map.of());
+        latest = new Result(
+                tonightOf(none, Map.of(), new ShuffleTimes(log, nowMillis), nowMillis), List.of(), Map.of(), Set.of());
     }
 
     /** It never waits. */
-    Tonight latest() {
-        return latest.tonight;
+    Result latest() {
+        return latest;
     }
 
     synchronized Result renew(ShuffleTimes times, LongSupplier wallMillis) {
@@ -56,7 +59,12 @@ final class Survey {
             identified = routine.jobs.isEmpty() ? Map.of() : routine.identify(runs);
         }
         matched.follow(nowRules, routine.jobs.size());
-        latest = new Result(tonightOf(routine, identified, times, wallMillis.getAsLong()), runs, identified);
+        long nowMillis = wallMillis.getAsLong();
+        Set<String> runningBatchIds = all.stream()
+                .filter(run -> run.getEndMillis() == 0 && !routine.longLived.includesAt(run, nowMillis))
+                .map(JobRun::getId)
+                .collect(Collectors.toSet());
+        latest = new Result(tonightOf(routine, identified, times, nowMillis), runs, identified, runningBatchIds);
         learntRuns = earlier;
         learntRules = nowRules;
         return latest;

@@ -54,6 +54,9 @@ final class Tonight {
         /** The run is not this job's, but an unknown one that started when this job should have. */
         boolean isReplaced;
 
+        /** That run's own rule has no deadline, so it has this job's. */
+        boolean borrowsDeadline;
+
         State state = State.WAITING;
         /** When it could start if no job that has yet to start were to run. Infinite behind one that is running. */
         double readySeconds;
@@ -165,10 +168,10 @@ final class Tonight {
                 .mapToDouble(run -> run.getEndMillis() == 0 ? 0 : secondsTo(run.getEndMillis()))
                 .max()
                 .orElse(0);
-        parts.forEach(part -> match(part, unknown));
+        parts.forEach(part -> match(part, unknown, deadlines));
         for (int i = parts.size() - 1; i >= 0; i--) {
             Part part = parts.get(i);
-            Optional<Deadline> deadline = deadlines.apply(part.sample());
+            Optional<Deadline> deadline = deadlines.apply(part.borrowsDeadline ? part.job.newest() : part.sample());
             part.deadlineSeconds = deadlineSeconds(part, deadline.flatMap(Deadline::timeOfDay));
             part.atRiskSeconds = part.run
                     .filter(run -> run.getEndMillis() == 0)
@@ -253,7 +256,7 @@ final class Tonight {
     }
 
     /** Finds when it was ready, and lets its user's unknown run that started then stand in for it, as after a change of name. */
-    private void match(Part part, NavigableSet<JobRun> unknown) {
+    private void match(Part part, NavigableSet<JobRun> unknown, Function<JobRun, Optional<Deadline>> deadlines) {
         part.readySeconds = predecessors(part)
                 .mapToDouble(before -> before.run.isPresent() ? before.endSeconds : before.readySeconds)
                 .reduce(releaseSeconds(part), Math::max);
@@ -268,16 +271,22 @@ final class Tonight {
             part.run = Optional.empty();
         } else if (part.run.isEmpty() && part.readySeconds <= 0 && routine.expects(part.job)) {
             ToDoubleFunction<JobRun> off = run -> Math.abs(secondsTo(run.getStartMillis()) - part.readySeconds);
+            Optional<Deadline> own = deadlines.apply(part.job.newest());
             JobRun probe = JobRun.newBuilder()
                     .setStartMillis(millisAt(part.readySeconds))
                     .build();
             part.run = Stream.of(unknown.headSet(probe, false).descendingSet(), unknown.tailSet(probe, true))
                     .flatMap(side -> side.stream()
                             .takeWhile(run -> off.applyAsDouble(run) <= routine.lagSeconds)
-                            .filter(part.job::mayBeRenamedTo)
+                            .filter(run -> part.job.mayBeRenamedTo(run, own.isPresent()))
+                            .filter(run -> own.isEmpty()
+                                    || deadlines.apply(run).or(() -> own).equals(own))
                             .limit(1))
                     .min(Comparator.comparingDouble(off));
             part.isReplaced = part.run.map(unknown::remove).orElse(false);
+            part.borrowsDeadline = part.isReplaced
+                    && own.isPresent()
+                    && deadlines.apply(part.sample()).isEmpty();
         }
         part.run.ifPresent(run -> {
             byJobId.put(run.getId(), part);

@@ -10,6 +10,7 @@ import io.foreflow.controller.planner.jobs.ShuffleProgress;
 import io.foreflow.controller.planner.jobs.Work;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Weighs each shuffle by how near it is to ending the night. A shuffle's chain is its own time and all that waits for
@@ -88,17 +89,30 @@ public final class Urgency {
     private double nightSeconds(List<ShuffleState> shuffles, Outlook outlook, Backlog backlog) {
         double seconds = outlook.chainSeconds();
         double bytes = (double) outlook.comingBytes();
+        double batchBytes = bytes;
+        double batchSeconds = 0;
         // No order does better at one resource than the longest tail first.
-        for (ShuffleState shuffle : shuffles.stream()
-                .sorted(Comparator.comparingDouble(shuffle -> -shuffle.tailSeconds))
+        for (int i : IntStream.range(0, shuffles.size())
+                .boxed()
+                .sorted(Comparator.<Integer>comparingDouble(i -> -shuffles.get(i).tailSeconds)
+                        .thenComparing(i -> !outlook.byShuffle().get(i).isOfBatch()))
                 .toList()) {
-            seconds = Math.max(seconds, Math.max(shuffle.chainSeconds, backlog.add(shuffle) + shuffle.tailSeconds));
+            ShuffleState shuffle = shuffles.get(i);
+            double fetchedSeconds = backlog.add(shuffle);
+            seconds = Math.max(seconds, Math.max(shuffle.chainSeconds, fetchedSeconds + shuffle.tailSeconds));
             bytes += (double) shuffle.remainingBytes;
+            if (outlook.byShuffle().get(i).isOfBatch()) {
+                batchBytes += (double) shuffle.remainingBytes;
+                batchSeconds = Math.max(batchSeconds, fetchedSeconds);
+            }
         }
         double spreadSeconds = backlog.secondsIfSpread(bytes);
-        seconds = Math.max(seconds, spreadSeconds);
+        // Bytes that are cached, or stay on their hosts, go faster than disks and links would let them.
+        double shownShare = Math.min(1, outlook.secondsPerByte() / backlog.secondsIfSpread(1));
+        double busySeconds = shownShare * spreadSeconds;
         foresight.setPressure(new Pressure(
-                Math.max(backlog.longestSeconds(), spreadSeconds), seconds > 0 ? spreadSeconds / seconds : 0));
-        return seconds;
+                shownShare * Math.max(batchSeconds, backlog.secondsIfSpread(batchBytes)),
+                busySeconds > 0 ? busySeconds / Math.max(seconds, busySeconds) : 0));
+        return Math.max(seconds, spreadSeconds);
     }
 }

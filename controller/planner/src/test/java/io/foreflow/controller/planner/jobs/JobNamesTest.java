@@ -22,11 +22,28 @@ class JobNamesTest {
             été 1799186400123              | été 1799272800456
             q-0f8fad5b-d9cb-469f-a165-70867728950e | q-7c9e6679-7425-40de-944b-e07fc1f90ae7
             sessions 1042                  | sessions 1043
+            a Sat Jan  9 20:22:46 UTC 2027 | a Sun Jan 10 20:23:01 UTC 2027
+            a Sun Jan 31 20:22:46 UTC 2027 | a Mon Feb  1 20:23:01 UTC 2027
+            a Sat, 09 Jan 2027 20:22 +0000 | a Sun, 10 Jan 2027 20:23 +0000
+            a Sunday, January 31, 2027     | a Monday, February 1, 2027
+            load_saturday                  | load_sunday
+            load Sat                       | load Sun
+            load_20270109_sat              | load_20270110_sun
+            load_sat_2027-01-09            | load_sun_2027-01-10
             """)
     void datesAndRunNumbersDoNotChangeAJobsIdentity(String yesterday, String today) {
         JobNames names = new JobNames(List.of(runs(yesterday)));
         assertThat(names.identify(runs(today)).keySet())
                 .isEqualTo(names.identify(runs(yesterday)).keySet());
+    }
+
+    @Test
+    void wordsThatLookLikeWeekdaysAreKeptIfTheyStandApartFromADateOrTellJobsApart() {
+        String[] night = {"sat_customer 1", "Monitor", "report Mon", "report Fri"};
+
+        assertThat(new JobNames(List.of(runs(night))).identify(runs(night)).keySet())
+                .extracting(Object::toString)
+                .containsExactly("sat_customer #", "Monitor", "report Mon", "report Fri");
     }
 
     @Test

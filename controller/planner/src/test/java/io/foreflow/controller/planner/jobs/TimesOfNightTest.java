@@ -461,6 +461,42 @@ class TimesOfNightTest {
     }
 
     @Test
+    void aStandInHasTheDeadlineOfTheJobThatItReplaces() {
+        nightly("ledger", TWO_AM, 60);
+        deadline("02:45");
+        running("accounts", TWO_AM);
+
+        Forecast forecast = foresight(TWO_AM.plusMinutes(30)).forecast();
+
+        assertThat(forecast.atRisk()).extracting(Forecast.AtRisk::job).containsExactly("accounts (in place of ledger)");
+        assertThat(forecast.caveats()).singleElement().asString().contains("deadline", "accounts (in place of ledger)");
+    }
+
+    @Test
+    void oneWithAnotherDeadlineIsAnotherJob() {
+        nightly("ledger", TWO_AM, 60);
+        running("accounts", TWO_AM);
+        rules = Stream.of("{match: ledger, deadline: '03:05'}", "{match: accounts, deadline: '09:00'}")
+                .map(rule -> SettingsFile.parse(rule, JobRule.class))
+                .toList();
+
+        assertThat(foresight(TWO_AM.plusMinutes(30)).forecast().atRisk())
+                .extracting(Forecast.AtRisk::job)
+                .containsExactly("ledger");
+    }
+
+    @Test
+    void aRunOfAThirdOfItsLengthMeetsNoDeadlineForIt() {
+        nightly("ledger", TWO_AM, 60);
+        deadline("03:05");
+        ran("backfill", TWO_AM, 20);
+
+        assertThat(foresight(TWO_AM.plusMinutes(30)).forecast().atRisk())
+                .extracting(Forecast.AtRisk::job)
+                .containsExactly("ledger");
+    }
+
+    @Test
     void soIsOneThatTheNextJobHasStartedWithout() {
         nightly("ledger", TWO_AM, 60);
         nightly("report", TWO_AM.plusHours(1), 60);
