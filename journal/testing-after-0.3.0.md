@@ -111,7 +111,7 @@ None of these has been shown to be a bug, or ruled out.
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
 | Beside a shuffle, small HDFS reads and `fsync` took 1.7 to 3 times as long as without Foreflow | Seen once |
 | A minute after a flood of executors, the thread that watches files still took a whole core | Seen once |
-| `HadoopIT`'s trickle took 31 s, where 18 are allowed. That was Hadoop 3.5 with no TLS, and the cause is not known | Seen once, on two cores of a busy machine. In 3,000 repeats on two cores, most with lapsed leases or a paused server, none took over 4.1 s. Signs of life do not depend on the hook's 30 s timer |
+| `HadoopIT`'s trickle took 31 s, where 18 are allowed. That was Hadoop 3.5 with no TLS, and the cause is not known | Seen once, on two cores of a busy machine. In 3,000 repeats on two cores, most with lapsed leases or a paused server, none took over 4.5 s. Signs of life do not depend on the hook's 30 s timer |
 | After a burst of 100,000 requests, running fetches can stay unmarked | Seen |
 | After a change of authority among controllers of two releases, a partly cut-off one led for 8 s | Seen twice |
 | The leader parses certificates for every question about the roster | Read |
