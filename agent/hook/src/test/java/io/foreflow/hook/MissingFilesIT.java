@@ -141,6 +141,28 @@ class MissingFilesIT extends OnHost {
         }
     }
 
+    /** Such a server would have opened the file before the outage, and refuses a client that tries again within it. */
+    @ParameterizedTest
+    @CsvSource({"SPARK_3,eager,true", "SPARK_4,tls,false"})
+    void aServerThatOpensFilesAtOnceWaitsForTheDisk(Line line, String server, boolean toDisk) throws Exception {
+        Map<String, String> settings = new HashMap<>(settings(server));
+        settings.put("spark.shuffle.io.retryWait", "20s");
+        Shuffle shuffle = host.start(line, settings).shuffle(0, 3, 2, 1000);
+        Reducer reducer = host.reducer();
+        shuffle.fetch(reducer, 1).awaitEveryByte();
+        MockAgent agent = host.agent();
+        Fetch fetch = held(agent, () -> toDisk ? shuffle.fetchToDisk(reducer, 0) : shuffle.fetch(reducer, 0));
+
+        Path directory = shuffle.file(0, "data").getParent();
+        Path away = Files.move(directory, directory.resolveSibling("away"));
+        releaseLatest(agent);
+        Thread.sleep(500);
+        Files.move(away, directory);
+
+        fetch.awaitEveryByte();
+        assertThat(agent.heard("disconnected")).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"SPARK_4,false", "SPARK_3,true"})
     void aDroppedPartitionFailsAloneAndALaterOutageIsStillRetried(Line line, boolean toDisk) throws Exception {

@@ -182,11 +182,13 @@ final class Answers {
         private boolean tryFail(AbstractResponseMessage success, @Nullable File file, Gate.Answer known) {
             if (file != null) {
                 boolean isDeleted = MissingFiles.isDeleted(file.toPath());
-                if (isDeleted || MissingFiles.hasLostItsDirectory(file.toPath(), known.askedNanos())) {
-                    // No path tells a deleted directory from one that was moved, and will be back.
-                    if (!isDeleted && mayWait()) {
-                        return false;
-                    }
+                boolean seemsDeleted = isDeleted || MissingFiles.hasLostItsDirectory(file.toPath(), known.askedNanos());
+                // No path tells a deleted directory from one that was moved, and will be back. And a server that
+                // opens files at once would refuse the client's next try for good.
+                if (!isDeleted && (seemsDeleted || opening.isAtOnce) && mayWait()) {
+                    return false;
+                }
+                if (seemsDeleted) {
                     writeAsItIs(
                             context,
                             success.createFailureResponse("java.io.FileNotFoundException: " + file),
