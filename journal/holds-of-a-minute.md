@@ -32,7 +32,7 @@ We first chose the last row. With it, 21 of the 4,000 nights from seed 5000000 f
 | A fetch waited in its stream behind an older one, whose disk had been swamped earlier | It takes that one along |
 
 Judging by the latest rate of a single stream was not enough: stopped streams spoil that too. Nor was believing a lower rate after 10 s, which failed two of 8,000 fresh nights.
-The best rate alone [misjudged healthy disks that were slow from the start](bugs/backlogged-disk-dumped-at-a-minute.md), so what a disk has really served counts too.
+The best rate alone [misjudged healthy disks that were slow from the start](bugs/backlogged-disk-dumped-at-a-minute.md), so what a disk has really served now decides, and the best rate only stands in for that. The 55 s have gone.
 
 **Cost.** Eighteen scenarios end as before, to within 0.1%. The 409 hardest nights take 0.2% longer in the geometric mean. Those that used to fail pay for it: seed 5003753 takes 34% longer, 940000038909 27%,
 and four more 6 to 11%.

@@ -11,6 +11,8 @@ These tests and promises had been loosened after they failed.
 | `QuietConnectionsTest` | Restored to 6 s. Several long blocks at once are an expected failure |
 | A set `streams_per_disk` is never exceeded | Open. No fix keeps both this and the promise that a stopped reader cannot lock a disk, since a fetch that has been released cannot be held again |
 | `PlantedDelayTest` | Not restored. Since outputs are announced as they are written, an acknowledgement takes one round trip and not two |
+| `DiskScansTest`, `DataNodeTest` | They had come to allow a cold read's first step out of turn. The forms of 0.3.0 are back beside those, and five are [expected failures](bugs/short-table-read-takes-two-operations.md) |
+| `RunningHost` | Restored: like the agent, it calls every block at a slow reader's server held back, and not only the first |
 
 ## A long block within 6 s
 
@@ -32,4 +34,5 @@ What [is built](bugs/long-block-waits-behind-urgent-job.md) is the second, but o
 | An agent that is paused or short of cores keeps a set limit | A paused agent's holds must end within 200 ms. Those of one that is short of cores would wait for the agent, and not for a disk |
 | A disk keeps its rate while its limit is learnt | With one stream, a disk that collapses at two looks just like one that needs two. Only a second stream tells them apart, and it cannot be closed early |
 | A disk keeps its rate after the last limit, with 10 MB | In Hadoop's test, 34 of 60 GB are left at 170 s in any order, so at least 115 connections are let go. Each then has under 90 kB for a seek. In Spark's, 10 of 25 GB are left, which is about seven connections with 1.4 MB each. Only [holding past the limit](last-limit.md) mended such nights, and that breaks a promise |
+| A cold read of a table takes no step out of turn | Only reading a block tells the agent that it is cold. If the first step waited for a turn, cached reads would wait for a busy or hung disk |
 | After the last limit, a connection still fetches from an idle disk | Every hold must have ended by then, and the server answers a connection in order. A fetch that comes later is behind those, whatever the scheduler does |

@@ -10,12 +10,24 @@
 - That rate is credited with seeks, but a queue of neighbouring blocks is charged none.
 - Anything under 69 s counted as under a minute.
 
-**Fix.** `Arrears` also judges in hindsight. If a disk has worked for 50 s of the last minute with no more streams than it bears, its queue is compared with what it really served. Both are counted alike.
+**Fix.** `Arrears` alone judges, in hindsight. It compares the queue with what the disk really served while it worked steadily, and counts both alike. It needs 20 s of such work in the last minute, and otherwise goes by the best recent rate.
 
-We first tried the disk's latest measured rate, for a disk that had been mostly busy. That left 9 of the test's 25 cases failing, and brought holds of a minute back to six simulated nights.
-Counting a paused machine as at work, or a block that flows again as work undone, brought them back to four nights in 7,400.
+A first fix asked for 50 s, beside the old estimate. With a real agent that was paused for 0.8 s, 712 fetches went for the lapse, and kept the disk crowded for 52 s. All the rest then went at 59 s, and the idle disk's fetches waited up to 12 s.
+That crowd lasted because the agent's loads took most of the disk. So such time counts as steady too, unless the disk gives under half of what it once did.
 
-**Test.** `SwampedDiskTest.aBacklogOfOverAMinuteStillGoesInTurns`, for 20 to 200 MB/s and 62 to 100 s of work. Without the fix, 15 of its cases fail.
+These were tried on the 738 simulated nights that had the longest waits, of 8,000 and the tests' own. Each brought back holds of a minute at disks that had time for them.
 
-**What is left.** A disk that was crowded for over 10 s of the minute is still judged by its best rate alone. That probably explains one real run, in which lapsed leases let 420 fetches go, and the idle disk's fetches then waited 14 s.
-Asking for only 30 s of steady work did no harm in 5,900 simulated nights, but was not tried on a real disk.
+| Attempt | Nights that failed |
+|---|---|
+| Believing 5 s of steady work, with no best rate | 6 |
+| Forgetting the first guess as soon as any rate is measured | 1, whose disk was measured during a fault |
+| Letting the best rate fade while the disk is crowded | 1 |
+| Counting a crowd that loads outweigh, whatever the disk's rate | 1 |
+
+Earlier, the disk's latest measured rate failed six nights. Counting a paused machine as at work, or a block that flows again as work undone, failed four in 7,400.
+
+**Cost.** Those 738 nights take 0.05% longer in the geometric mean, and the worst 12%.
+
+**Test.** `SwampedDiskTest.aBacklogOfOverAMinuteStillGoesInTurns`, for 20 to 200 MB/s, 62 to 100 s of work and crowds of up to 25 s. With the first fix, 34 of its 75 cases fail, and so does `soDoesOneThatIsReadInRunsBesideALastingCrowd`.
+
+**What is left.** If the server's own streams have had most of a slow disk for over 40 s of the minute, and it has not been measured for long, nothing tells it from a fast one that has collapsed. `soDoesOneAtADiskThatHasAlwaysBeenCrowded` is an expected failure.

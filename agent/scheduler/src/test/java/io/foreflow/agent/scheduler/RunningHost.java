@@ -80,6 +80,10 @@ public final class RunningHost extends CacheHost {
     /** A reducer's connection. */
     public final class Reader extends Connection {
         public long bytesPerSecond;
+
+        /** As in the simulator. The agent says so of all that the server has. */
+        public boolean holdsBackOnlyFirst;
+
         private long busyNanos;
         private final Set<Pull> open = new LinkedHashSet<>();
         private final Deque<Pull> atServer = new ArrayDeque<>();
@@ -129,8 +133,11 @@ public final class RunningHost extends CacheHost {
                 scheduler.ended(pull, true, nowNanos);
                 scheduler.advance(nowNanos);
             }
-            if (!atServer.isEmpty()) {
-                scheduler.heldBack(atServer.getFirst(), roomBytes == 0, nowNanos);
+            for (Pull pull : atServer) {
+                scheduler.heldBack(pull, roomBytes == 0, nowNanos);
+                if (holdsBackOnlyFirst) {
+                    break;
+                }
             }
         }
     }

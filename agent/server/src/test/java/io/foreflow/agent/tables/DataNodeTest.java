@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataNodeTest implements BlockDisk {
     private static final long MB = 1 << 20;
@@ -139,6 +140,21 @@ class DataNodeTest implements BlockDisk {
     void aLongReadThatNeedsItsDiskWaitsUpToTwoSecondsWhileThatWritesWhatIsBehind() throws IOException {
         isDiskMoving = true;
         readFirstStepWhileWritesAreBehind(2 * MB);
+        node.opened(2, call(DEVICE, 0, MB));
+        node.asked(2, 0);
+        timers.passMillis(1950);
+        assertThat(loads).hasSize(1);
+        timers.passMillis(100);
+        assertThat(loads).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only reading its first step shows that it is cold", withExceptions = AssertionError.class)
+    void soDoesItsFirstStep() throws IOException {
+        isDiskMoving = true;
+        areWritesBehind = true;
+        node.opened(1, call(DEVICE, 0, 30 * MB));
+        node.asked(1, 0);
         node.opened(2, call(DEVICE, 0, MB));
         node.asked(2, 0);
         timers.passMillis(1950);

@@ -10,6 +10,7 @@ import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.policy.Tuning;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,6 +119,21 @@ class LinuxHostsTest {
                       - {at: %1$ds, for: 1s, kill: rack0/host1/agent}
                     """.formatted(second);
             assertThat(run(night + kills, Policy.FOREFLOW).makespanS()).isLessThan(undisturbedSeconds + 1.5);
+        }
+    }
+
+    /** For a minute after memory has shrunk, Linux goes by its old limit on unwritten pages. */
+    @Test
+    @ExpectedToFail(value = "the agent cannot slow a map's writes", withExceptions = AssertionError.class)
+    void aStageIsNoSlowerIfUnwrittenOutputsMayFillTheCache() {
+        String night = """
+                cluster: {racks: 1, hosts_per_rack: 2, disks_per_host: 1, linux: {memory: 600MB, dirty_share: %s}}
+                jobs: [{name: a, maps: 100, reducers: 200, shuffle: 2GB, map_time: 10ms, reduce_time: 10ms}]
+                """;
+        double usualSeconds = run(night.formatted("0.2"), Policy.FOREFLOW).makespanS();
+
+        for (String share : List.of("0.7", "0.8", "0.9", "1")) {
+            assertThat(run(night.formatted(share), Policy.FOREFLOW).makespanS()).isLessThan(1.1 * usualSeconds);
         }
     }
 

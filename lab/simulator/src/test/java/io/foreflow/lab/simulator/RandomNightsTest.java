@@ -86,6 +86,11 @@ class RandomNightsTest {
         check(seed, 1, Policy.FOREFLOW);
     }
 
+    @Test
+    void soDoesOneWhoseAgentRestartsWhileItsNetworkIsDown() {
+        check(5_004_347, 1, Policy.FOREFLOW);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {31_000_002_852L, 31_000_007_372L})
     void soDoesOneWhoseDiskIsSlowForPartOfAMinute(long seed) {

@@ -168,6 +168,7 @@ public final class DiskGate {
         }
         gave(nowNanos);
         idleness.sent(bytes);
+        overload.streamed(bytes);
         boolean resumed = stalls.progressed(read, nowNanos);
         if (resumed) {
             running.add(read);
@@ -199,6 +200,7 @@ public final class DiskGate {
         loads--;
         loadingBytes -= load.sizeBytes;
         kernel.ended(load.sizeBytes, outcome, nowNanos);
+        overload.loaded(outcome == Load.Outcome.FROM_DISK && !(load instanceof ReadOn) ? load.sizeBytes : 0);
         ended(load, outcome == Load.Outcome.FROM_DISK, nowNanos);
     }
 

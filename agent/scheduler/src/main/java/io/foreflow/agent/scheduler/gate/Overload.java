@@ -12,14 +12,11 @@ public final class Overload {
     /** Even a disk that collapses is soon through this much work. */
     private static final long LITTLE_NANOS = 5_000_000_000L;
 
-    /** Over a minute, however the measurements have erred. */
-    private static final double SWAMPED_NANOS = (1 + DiskProfile.NOISE) * Deadlines.HOLD_NANOS;
-
     /** A disk that had nothing to do may give nothing to a new read for so many looks. */
     private static final int WAKING_LOOKS = 2;
 
-    /** A disk that has been slow for fewer may yet have had the time for its oldest fetches. */
-    private static final int SLOW_LOOKS = 55;
+    /** What each look leaves of the best rate. Stopped readers and faults spoil measurements for a minute or more. */
+    private static final double FADING = 0.995;
 
     /** A disk that has given nothing for this long is not at work. */
     private static final long STILL_NANOS = 3_000_000_000L;
@@ -27,45 +24,51 @@ public final class Overload {
     private final DiskGate gate;
     private final long seekBytes;
     private final Arrears arrears = new Arrears();
+
+    // The most that it has lately given, or was guessed to give, to few streams, and the most that it has given to any
+    // number.
     private double bestBytesPerSecond;
-    private double workNanos;
-    private boolean wasSwamped;
-    private long swampedNanos;
+    private double peakBytesPerSecond;
 
     /** How many looks in a row have found something waiting for the disk. */
     private long awaitedLooks;
 
-    /** How many have found it slow, though not overfull, since it last gave its best. */
-    private int slowLooks;
+    /** How much more it has lately given to loads than to streams. */
+    private long loadsLeadBytes;
 
     Overload(DiskGate gate, long seekBytes) {
         this.gate = gate;
         this.seekBytes = seekBytes;
     }
 
+    void loaded(long bytes) {
+        loadsLeadBytes += bytes;
+    }
+
+    void streamed(long bytes) {
+        loadsLeadBytes -= bytes;
+    }
+
     /**
      * Call it about once a second.
      *
-     * @param isOverfull more streams are open than it can bear, so a poor rate is not the disk's own
+     * @param isOverfull more streams are open than it can bear
      */
     void look(boolean isOverfull, boolean isAwaited, long nowNanos) {
-        double bytesPerSecond = gate.profile.uncrowdedBytesPerSecond();
-        if ((1 + DiskProfile.NOISE) * bytesPerSecond >= bestBytesPerSecond) {
-            bestBytesPerSecond = Math.max(bestBytesPerSecond, bytesPerSecond);
-            slowLooks = 0;
-        } else if (!isOverfull && ++slowLooks >= SLOW_LOOKS) {
-            bestBytesPerSecond = bytesPerSecond;
-        }
-        workNanos = gate.queue.misses.nanos(this::leastNanosFor) + leastNanosFor(gate.queue.flowingBytes, 0);
+        // A poor rate is then not the disk's own. But streams that get less than the loads seldom slow it by much.
+        boolean isCrowded =
+                isOverfull && (loadsLeadBytes <= 0 || 2 * gate.profile.bytesPerSecond() < peakBytesPerSecond);
+        loadsLeadBytes /= 2;
         awaitedLooks = isAwaited ? awaitedLooks + 1 : 0;
-        if (workNanos >= SWAMPED_NANOS) {
-            wasSwamped = true;
-            swampedNanos = nowNanos;
-        }
+        double kept = isCrowded ? 1 : FADING;
+        bestBytesPerSecond = Math.max(kept * bestBytesPerSecond, gate.profile.uncrowdedBytesPerSecond());
+        peakBytesPerSecond = Math.max(kept * peakBytesPerSecond, gate.profile.bytesPerSecond());
+        long queuedBytes = gate.queue.misses.bytes(seekBytes) + gate.queue.flowingBytes;
         arrears.look(
-                gate.queue.misses.bytes(seekBytes) + gate.queue.flowingBytes,
+                queuedBytes,
                 gate.queue.misses.goneBytes(seekBytes) - gate.queue.flowingBytes,
-                isAwaited && !isOverfull && !gate.hasGivenNothing(STILL_NANOS, nowNanos),
+                isAwaited && !isCrowded && !gate.hasGivenNothing(STILL_NANOS, nowNanos),
+                mostBytesPerNano(queuedBytes),
                 nowNanos);
     }
 
@@ -74,13 +77,13 @@ public final class Overload {
             // It would stop the server's thread, which other fetches share.
             return true;
         }
-        boolean isSwamped = workNanos >= LITTLE_NANOS && wasSwamped && swampedNanos - read.arrivedNanos >= 0;
-        return !read.connection.isStuck(nowNanos) && (isSwamped || arrears.isBehind(read.arrivedNanos, LITTLE_NANOS));
+        return !read.connection.isStuck(nowNanos) && arrears.isBehind(read.arrivedNanos, LITTLE_NANOS);
     }
 
-    private double leastNanosFor(long bytes, long seeks) {
-        return Math.min(
-                gate.profile.nanosFor(bytes, seeks),
-                1e9 * (double) (bytes + seeks * seekBytes) / Math.max(1, bestBytesPerSecond));
+    /** How fast it could get through its queue by its profile, however that has erred. Its seeks may be quicker than its reads. */
+    private double mostBytesPerNano(long queuedBytes) {
+        double nanos =
+                gate.queue.misses.nanos(gate.profile::nanosFor) + gate.profile.nanosFor(gate.queue.flowingBytes, 0);
+        return (1 + DiskProfile.NOISE) * Math.max(bestBytesPerSecond / 1e9, (double) queuedBytes / Math.max(1, nanos));
     }
 }

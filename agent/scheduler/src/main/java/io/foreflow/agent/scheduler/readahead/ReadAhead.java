@@ -6,6 +6,7 @@ import io.foreflow.agent.scheduler.budget.Chore;
 import io.foreflow.agent.scheduler.budget.Chores.Kind;
 import io.foreflow.agent.scheduler.cache.BlockCache;
 import io.foreflow.agent.scheduler.cache.Evictions;
+import io.foreflow.agent.scheduler.fetch.Deadlines;
 import io.foreflow.agent.scheduler.fetch.Read;
 import io.foreflow.agent.scheduler.gate.Gates;
 import io.foreflow.agent.scheduler.inventory.BookSpace;
@@ -241,9 +242,17 @@ public final class ReadAhead {
         if (!shuffle.isWorthGuessing()) {
             workAhead.forget(shuffle);
         }
-        if (nowNanos - shuffle.activeNanos > (shuffle.seen.isEmpty() ? UNREAD_IDLE_NANOS : IDLE_NANOS)) {
+        if (nowNanos - shuffle.activeNanos > idleNanos(shuffle)) {
             unfollow(shuffle);
         }
+    }
+
+    /** Reducers ask for no more while their fetches are held. One that is open for longer than any hold has a stopped reader. */
+    private static long idleNanos(LocalShuffle shuffle) {
+        if (shuffle.seen.isEmpty()) {
+            return UNREAD_IDLE_NANOS;
+        }
+        return shuffle.openFetches > 0 ? Deadlines.lastNanos(shuffle.outputs.first().file) : IDLE_NANOS;
     }
 
     public boolean isIdle() {

@@ -128,6 +128,7 @@ class SwampedDiskTest {
     @Test
     void blocksBehindOneThatAReaderDoesNotTakeMakeNoDiskSeemHung() {
         Reader stopped = host.new Reader(0);
+        stopped.holdsBackOnlyFirst = true;
         stopped.ask(host.write(1, 1, 1, at -> 100_000), 0);
         host.run(1);
         host.memoryBytes = 0;
@@ -138,15 +139,19 @@ class SwampedDiskTest {
         assertThat(pulls).allMatch(Pull::isReleased);
     }
 
-    /** Only the last 5 s of work may go without a turn. */
+    /** Only the last 5 s of work may go without a turn. At first the disk is crowded by what a lapsed lease has let go. */
     @CartesianTest
     void aBacklogOfOverAMinuteStillGoesInTurns(
             @Values(ints = {20, 40, 80, 120, 200}) int megabytesPerSecond,
-            @Values(ints = {62, 66, 70, 85, 100}) int backlogSeconds) {
+            @Values(ints = {62, 66, 70, 85, 100}) int backlogSeconds,
+            @Values(ints = {0, 15, 25}) int crowdedSeconds) {
         host.memoryBytes = 0;
         host.disks.of(0).bytesPerSecond = megabytesPerSecond * MB;
         // With its seek, each block takes a tenth of a second.
         ask(backlogSeconds, 10, megabytesPerSecond * MB * 92 / 1000);
+        pulls.subList(0, 10 * crowdedSeconds).forEach(this::letGo);
+        // A crowd's seeks take up to half as long again.
+        host.run(1.5 * crowdedSeconds);
 
         while (host.nowNanos < 99 * RunningHost.SECOND) {
             host.run(0.1);
@@ -155,7 +160,50 @@ class SwampedDiskTest {
                     .as("blocks at the server after %d s", host.nowNanos / RunningHost.SECOND)
                     .isLessThanOrEqualTo(55);
         }
-        assertThat(host.runUntil(host::areAllDone, 10)).isTrue();
+        assertThat(host.runUntil(host::areAllDone, 10 + 0.5 * crowdedSeconds)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a crowded disk does not show whether it is slow or has collapsed",
+            withExceptions = AssertionError.class)
+    void soDoesOneAtADiskThatHasAlwaysBeenCrowded() {
+        aBacklogOfOverAMinuteStillGoesInTurns(20, 100, 45);
+    }
+
+    @Test
+    void soDoesOneThatIsReadInRunsBesideALastingCrowd() {
+        host.memoryBytes = 10_000 * MB;
+        host.disks.of(0).bytesPerSecond = 40 * MB;
+        ask(100, 40, 850_000);
+        IntStream.range(0, pulls.size()).filter(at -> at % 100 < 18).forEach(at -> letGo(pulls.get(at)));
+
+        host.run(62);
+
+        assertThat(host.readers.stream().mapToInt(Reader::openFetches).sum()).isGreaterThan(1000);
+        assertThat(pulls).filteredOn(pull -> !pull.isReleased()).hasSizeGreaterThan(900);
+    }
+
+    @Test
+    void itIsStillReadInRunsAMinuteAfterTheLastRequest() {
+        host.memoryBytes = 10_000 * MB;
+        host.disks.of(0).bytesPerSecond = 10 * MB;
+        ask(100, 85, MB / 10);
+
+        assertThat(host.runUntil(host::areAllDone, 95)).isTrue();
+    }
+
+    @Test
+    void aStoppedReaderDoesNotKeepItsShufflesMemoryForGood() {
+        MapOutput output = host.write(0, 0, 8, at -> MB);
+        host.launch(output, 0, 8);
+        host.new Reader(0).ask(output, 0);
+        host.run(10);
+        assertThat(host.scheduler.cachedBytes()).isEqualTo(8 * MB);
+
+        host.run(95);
+
+        assertThat(host.scheduler.cachedBytes()).isLessThanOrEqualTo(MB);
     }
 
     private void letGo(Pull pull) {

@@ -14,8 +14,10 @@ import io.foreflow.wire.StandingPlan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that the operator's rules put first reads 800 MB, and so do its rivals together. */
 class TiersTest {
@@ -63,19 +65,42 @@ class TiersTest {
         List<Job> jobs = IntStream.rangeClosed(0, rivals)
                 .mapToObj(job -> new Job(job, job == 0 ? 20 : 20 / rivals, blockBytes))
                 .toList();
+        putFirst(jobs);
+
+        assertFirstEndsSoon(jobs);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a block that is being sent cannot be held again", withExceptions = AssertionError.class)
+    void soItDoesBesideLongBlocksThatHaveBegun() {
+        host.memoryBytes = 400 * MB;
+        host.disks.of(0).bytesPerSecond = 60 * MB;
+        Job first = new Job(0, 20, 2 * MB);
+        Job rival = new Job(1, 1, 40 * MB);
+        putFirst(List.of(first, rival));
+        IntStream.range(0, 4).forEach(map -> host.new Reader(FAST).ask(host.write(1, 0, 1, at -> 1000 * MB), 0));
+        host.run(1);
+
+        assertFirstEndsSoon(List.of(first));
+    }
+
+    private void putFirst(List<Job> jobs) {
         Job first = jobs.get(0);
         StandingPlan.Builder plan = StandingPlan.newBuilder();
         jobs.stream().sorted(Comparator.comparingLong(Job::key)).forEach(job -> plan.addKey(job.key())
                 .addRank(StandingPlans.rank(job == first ? 0 : 1, 0, 0))
                 .addPriority(1));
         host.advise(Advice.newBuilder().setPlan(plan));
+    }
 
-        while (first.endedShare() < 1 && host.nowNanos < 60 * RunningHost.SECOND) {
+    private void assertFirstEndsSoon(List<Job> jobs) {
+        long startNanos = host.nowNanos;
+        while (jobs.get(0).endedShare() < 1 && host.nowNanos < 60 * RunningHost.SECOND) {
             jobs.forEach(Job::launch);
             host.step();
         }
 
         // Its own bytes take 13.3 s, and its seeks about 2.
-        assertThat(host.nowNanos).isLessThan(21 * RunningHost.SECOND);
+        assertThat(host.nowNanos - startNanos).isLessThan(21 * RunningHost.SECOND);
     }
 }

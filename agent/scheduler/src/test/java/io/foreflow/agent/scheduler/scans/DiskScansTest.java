@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,12 +19,17 @@ class DiskScansTest {
     private static final long MB = 1 << 20;
     private static final long STEP = 2 * MB;
     private static final long FILE = 128 * MB;
+    private static final String COLD_UNTIL_READ = "only reading its first step shows that it is cold";
 
     private final List<Run> loading = new ArrayList<>();
     private long spareBytes = 1000 * MB;
     private long shuffleBytes;
     private long nanosPerByte = 6;
     private long nowNanos;
+
+    /** A cold read may take its first step with no turn. */
+    private boolean mayStepFirst = true;
+
     private final ScanMemory memory = new ScanMemory(() -> spareBytes, () -> shuffleBytes);
     private final DiskOrder order = new DiskOrder(() -> 0);
     private final DiskScans disk = new DiskScans(memory, STEP, order);
@@ -66,6 +72,9 @@ class DiskScansTest {
 
         /** Its first step needs the disk, so it asks for a turn. Nothing but that step may go without one. */
         Reader miss() {
+            if (!mayStepFirst) {
+                return this;
+            }
             assertThat(loaded).map(Run::sizeBytes).containsExactly(STEP);
             disk.loadEnded(loading.remove(loading.size() - 1), Outcome.FROM_DISK, nowNanos);
             stepIfReleased();
@@ -75,7 +84,7 @@ class DiskScansTest {
         }
 
         boolean hadNoTurn() {
-            return loaded.size() == 1;
+            return loaded.size() == (mayStepFirst ? 1 : 0);
         }
 
         Reader finish(Outcome outcome) {
@@ -125,7 +134,7 @@ class DiskScansTest {
         while (loading.isEmpty()) {
             reader.stepIfReleased();
         }
-        assertThat(reader.position).isEqualTo(STEP + 32 * MB);
+        assertThat(reader.position).isEqualTo((mayStepFirst ? STEP : 0) + 32 * MB);
     }
 
     @Test
@@ -140,7 +149,7 @@ class DiskScansTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only reading its first step shows that it is cold", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = COLD_UNTIL_READ, withExceptions = AssertionError.class)
     void aColdLongReadTakesTheHeadOnlyInItsTurn() {
         new Reader("a", 0, 60 * MB).miss();
 
@@ -275,6 +284,45 @@ class DiskScansTest {
         }
         endLoads(Outcome.FROM_DISK);
         assertThat(memory.aheadBytes).isZero();
+    }
+
+    /** The same, where not even a first step may go out of turn. */
+    @Nested
+    class WithNoFirstStep {
+        @BeforeEach
+        void allowNone() {
+            mayStepFirst = false;
+        }
+
+        @Test
+        @ExpectedToFail(value = COLD_UNTIL_READ, withExceptions = AssertionError.class)
+        void rangesAreReadOneAfterAnother() {
+            rangesAreReadOneAfterAnotherAndNoFurther();
+        }
+
+        @Test
+        @ExpectedToFail(value = COLD_UNTIL_READ, withExceptions = AssertionError.class)
+        void theNextRunIsBegunInTime() {
+            theNextRunIsBegunBeforeTheReaderNeedsIt();
+        }
+
+        @Test
+        @ExpectedToFail(value = COLD_UNTIL_READ, withExceptions = AssertionError.class)
+        void longReadsTakeTurns() {
+            longReadsTakeTurnsAndShortOnesGoPastThem();
+        }
+
+        @Test
+        @ExpectedToFail(value = COLD_UNTIL_READ, withExceptions = AssertionError.class)
+        void smallerReadsGoFirst() {
+            smallerReadsGoFirstButNotForEver();
+        }
+
+        @ParameterizedTest
+        @ValueSource(longs = {6, 250})
+        void aShuffleWaitsOnlySeconds(long diskNanosPerByte) {
+            aShuffleWaitsOnlySecondsBehindAHundredScansOnAnyDisk(diskNanosPerByte);
+        }
     }
 
     private Reader read(String file, long start, long end) {

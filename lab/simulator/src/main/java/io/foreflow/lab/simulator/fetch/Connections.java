@@ -118,6 +118,13 @@ final class Connections {
                 .toList();
     }
 
+    /** Those that have been released, and on each connection in the order in which they are sent. */
+    List<BlockFetch> atServer() {
+        return byClient.values().stream()
+                .flatMap(connection -> connection.released.stream())
+                .toList();
+    }
+
     int count() {
         return byClient.size();
     }

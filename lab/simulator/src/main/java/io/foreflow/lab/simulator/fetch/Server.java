@@ -79,7 +79,7 @@ public final class Server {
 
     /** A new agent finds these files. */
     public void restartAgent(List<Output> outputs) {
-        rack.fromHub().execute(() -> gate.restarted(outputs, connections.fetches()));
+        rack.fromHub().execute(() -> gate.restarted(outputs, connections.atServer()));
     }
 
     /** The machine has lost its memory, and kept these files. Abort its fetches first. */
