@@ -13,9 +13,9 @@
 **Fix.** `Arrears` alone judges, in hindsight. It compares the queue with what the disk really served while it worked steadily, and counts both alike. It needs 20 s of such work in the last minute, and otherwise goes by the best recent rate.
 
 A first fix asked for 50 s, beside the old estimate. With a real agent that was paused for 0.8 s, 712 fetches went for the lapse, and kept the disk crowded for 52 s. All the rest then went at 59 s, and the idle disk's fetches waited up to 12 s.
-That crowd lasted because the agent's loads took most of the disk. So such time counts as steady too, unless the disk gives under half of what it once did.
+That crowd lasted because the agent's loads took most of the disk. So such time counts as steady too, unless the disk gives under half of what it once did. In one more real run, 715 fetches went for a lapse, the rest kept their turns, and after the minute the idle disk's waited 0.9 s at most.
 
-These were tried on the 738 simulated nights that had the longest waits, of 8,000 and the tests' own. Each brought back holds of a minute at disks that had time for them.
+These were tried on the 738 simulated nights that had the longest waits, of about 7,000 and the tests' own. Each brought back holds of a minute at disks that had time for them.
 
 | Attempt | Nights that failed |
 |---|---|
@@ -26,7 +26,7 @@ These were tried on the 738 simulated nights that had the longest waits, of 8,00
 
 Earlier, the disk's latest measured rate failed six nights. Counting a paused machine as at work, or a block that flows again as work undone, failed four in 7,400.
 
-**Cost.** Those 738 nights take 0.05% longer in the geometric mean, and the worst 12%.
+**Cost.** Those 738 nights take 0.05% longer in the geometric mean, and the worst 12%. Of 6,000 fresh nights two fail, both at [a disk that stands still](../holds-of-a-minute.md#what-is-left).
 
 **Test.** `SwampedDiskTest.aBacklogOfOverAMinuteStillGoesInTurns`, for 20 to 200 MB/s, 62 to 100 s of work and crowds of up to 25 s. With the first fix, 34 of its 75 cases fail, and so does `soDoesOneThatIsReadInRunsBesideALastingCrowd`.
 

@@ -25,9 +25,10 @@ public final class Overload {
     private final long seekBytes;
     private final Arrears arrears = new Arrears();
 
-    // The most that it has lately given, or was guessed to give, to few streams, and the most that it has given to any
-    // number.
+    /** The most that it has lately given to few streams, or was guessed to. */
     private double bestBytesPerSecond;
+
+    /** The most that it has lately given to any number. */
     private double peakBytesPerSecond;
 
     /** How many looks in a row have found something waiting for the disk. */
@@ -55,7 +56,7 @@ public final class Overload {
      * @param isOverfull more streams are open than it can bear
      */
     void look(boolean isOverfull, boolean isAwaited, long nowNanos) {
-        // A poor rate is then not the disk's own. But streams that get less than the loads seldom slow it by much.
+        // A crowd's poor rate is not the disk's own. But one that gets less than the loads seldom slows it by much.
         boolean isCrowded =
                 isOverfull && (loadsLeadBytes <= 0 || 2 * gate.profile.bytesPerSecond() < peakBytesPerSecond);
         loadsLeadBytes /= 2;
