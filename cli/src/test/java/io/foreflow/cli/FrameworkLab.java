@@ -90,7 +90,13 @@ record FrameworkLab(Path directory, String framework) {
     }
 
     Ended foreflow(Object... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
+        return foreflowUnder(List.of(), arguments);
+    }
+
+    /** @param launcher a command that runs the rest of its line, such as {@code taskset} */
+    Ended foreflowUnder(List<String> launcher, Object... arguments) throws IOException {
+        List<String> command = new ArrayList<>(launcher);
+        command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Dforeflow.home=" + Jvm.home(),
                 "-cp",
