@@ -222,7 +222,7 @@ public final class PredictiveScheduler implements HostScheduler {
     public void passed(Block block, long bytes, long nowNanos) {
         LocalOutput output = inventory.find(block.output());
         if (output != null) {
-            inventory.served(output, bytes);
+            inventory.served(output, bytes, cache.wasSent(output, block.firstPartition()));
             if (output.shuffle.live) {
                 cache.sent(output, block.firstPartition(), block.endPartition());
                 probe.check(output, nowNanos);
@@ -235,7 +235,7 @@ public final class PredictiveScheduler implements HostScheduler {
         for (Block block : blocks) {
             LocalOutput output = inventory.find(block.output());
             if (output != null && !cache.wasSent(output, block.firstPartition())) {
-                inventory.served(output, block.sizeBytes());
+                inventory.noLongerDue(output, block.sizeBytes());
                 predictor.sentEarlier(output, block);
                 readAhead.sentEarlier(output, block, nowNanos);
             }
@@ -305,10 +305,11 @@ public final class PredictiveScheduler implements HostScheduler {
             return;
         }
         fetch.close();
+        boolean isRepeat = cache.wasSent(read.output, read.firstPartition);
         fetches.ended(read, complete, nowNanos);
         predictor.ended(read, complete, nowNanos);
         if (complete) {
-            inventory.served(read.output, read.sizeBytes);
+            inventory.served(read.output, read.sizeBytes, isRepeat);
         } else if (read.output.file.isAskedAgainIfAbandoned() && !read.output.removed) {
             predictor.abandoned(read, nowNanos);
         }

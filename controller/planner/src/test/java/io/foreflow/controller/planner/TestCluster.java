@@ -41,6 +41,8 @@ final class TestCluster implements Planner.Output {
         private long bytes;
     }
 
+    private final Map<Map.Entry<Integer, Long>, Long> remainingBytes = new HashMap<>();
+
     final RunLog runs = new RunLog();
     final Topology topology;
     final ClusterPlanner planner;
@@ -75,12 +77,17 @@ final class TestCluster implements Planner.Output {
         planner.advance(0, this);
     }
 
+    /** Whatever the host has less than at its last word, it has sent. */
     void demand(int host, long shuffle, long... bytesByDisk) {
+        long beforeBytes = remainingBytes.getOrDefault(Map.entry(host, shuffle), 0L);
+        demandAfterSending(Math.max(0, beforeBytes - LongStream.of(bytesByDisk).sum()), host, shuffle, bytesByDisk);
+    }
+
+    void demandAfterSending(long sentBytes, int host, long shuffle, long... bytesByDisk) {
+        remainingBytes.put(Map.entry(host, shuffle), LongStream.of(bytesByDisk).sum());
         Demand.Builder demand = Demand.newBuilder().setShuffle(shuffle).setName("job" + shuffle + "/0");
-        for (long bytes : bytesByDisk) {
-            demand.addBytesByDisk(bytes);
-        }
-        observe(host, Observation.newBuilder().addDemands(demand));
+        LongStream.of(bytesByDisk).forEach(demand::addBytesByDisk);
+        observe(host, Observation.newBuilder().addDemands(demand.setSentBytes(sentBytes)));
     }
 
     void queue(int host, int seconds) {

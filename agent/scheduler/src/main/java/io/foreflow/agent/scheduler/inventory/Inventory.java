@@ -111,9 +111,17 @@ public final class Inventory {
         return shufflesFetchedHere == 0;
     }
 
-    public void served(LocalOutput output, long bytes) {
+    /** Its tenant pays for a repeat too, but no less is left for it: a self-join reads each block twice. */
+    public void served(LocalOutput output, long bytes, boolean isRepeat) {
+        output.shuffle.unreportedSentBytes += output.shuffle.remainingBytes > 0 ? bytes : 0;
+        if (!isRepeat) {
+            noLongerDue(output, bytes);
+        }
+    }
+
+    public void noLongerDue(LocalOutput output, long bytes) {
         if (!output.removed) {
-            // A block may be fetched more than once.
+            // Repeats go unnoticed in a shuffle that is not followed.
             subtract(output, Math.min(bytes, output.remainingBytes));
         }
     }
@@ -194,7 +202,8 @@ public final class Inventory {
             for (long bytes : shuffle.remainingBytesByDisk) {
                 demand.addBytesByDisk(bytes);
             }
-            observation.addDemands(demand);
+            observation.addDemands(demand.setSentBytes(shuffle.unreportedSentBytes));
+            shuffle.unreportedSentBytes = 0;
             shuffle.reportedBytes = shuffle.remainingBytes;
         }
     }

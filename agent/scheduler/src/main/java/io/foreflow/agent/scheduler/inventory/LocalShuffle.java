@@ -67,6 +67,8 @@ public final class LocalShuffle {
     /** What the planner last heard of {@link #remainingBytes}. */
     long reportedBytes;
 
+    long unreportedSentBytes;
+
     // Its rank while there is no plan. Only Guide changes these.
     public long ownRank;
     public int rankedTerm;

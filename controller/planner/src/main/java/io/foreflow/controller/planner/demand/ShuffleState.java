@@ -25,6 +25,8 @@ public final class ShuffleState {
     public long remainingBytes;
     public long totalBytes;
     public long activeNanos;
+    /** What hosts have sent of it since its tenant was last charged. */
+    public long unchargedBytes;
 
     /** Those that have live transfers, by {@link ReducerState#idOf}. */
     public final Long2ObjectOpenHashMap<ReducerState> reducers = new Long2ObjectOpenHashMap<>();
@@ -54,8 +56,6 @@ public final class ShuffleState {
     public JobRule rule = JobRule.DEFAULT;
     /** Every shuffle of a lower tier goes first, whatever its slack. */
     public int tier;
-    /** What remained when its tenant was last charged. */
-    public long chargedRemainingBytes;
 
     /** The longest chain of work that waits for its last fetch, and that with its own time. */
     public double tailSeconds;

@@ -67,6 +67,7 @@ public final class Shuffles {
         holders.set(host);
         shuffle.gangWidth.proposed(host, demand.getGangWidth());
         shuffle.remainingBytes += shuffle.held.set(host, demand, disks);
+        shuffle.unchargedBytes += demand.getSentBytes();
         shuffle.totalBytes = Math.max(shuffle.totalBytes, shuffle.remainingBytes);
     }
 

@@ -41,16 +41,10 @@ final class Tenants {
         // Those that have ended since the last round have their last bytes to pay for.
         for (ShuffleState shuffle :
                 Stream.concat(charged.stream(), shuffles.stream()).toList()) {
-            long bytes = Math.max(0, shuffle.chargedRemainingBytes - shuffle.remainingBytes);
-            shuffle.chargedRemainingBytes = shuffle.remainingBytes;
-            fetchedBytes.addTo(shuffle.rule.tenant(), bytes);
+            fetchedBytes.addTo(shuffle.rule.tenant(), shuffle.unchargedBytes);
+            shuffle.unchargedBytes = 0;
         }
         charged = List.copyOf(shuffles);
-        // Deleted files look like fetched ones, and must not set the rate for minutes.
-        long mostBytes = recentBytes < 1
-                ? Long.MAX_VALUE
-                : (long) Math.ceil(Math.max(recentBytes, RATE_MEMORY_SECONDS / 2 * bytesPerSecond));
-        fetchedBytes.replaceAll((tenant, bytes) -> Math.min(bytes, mostBytes));
         long allBytes = fetchedBytes.values().longStream().sum();
         double seconds = owedBytes.isEmpty() ? 0 : (double) (nowNanos - chargedNanos) / 1e9;
         double kept = StrictMath.exp(-seconds / RATE_MEMORY_SECONDS);
