@@ -6,8 +6,8 @@
 
 **Cause.** Tenants were charged in seconds, at a price that each report itself lowered. A large job's bytes are reported in larger lumps, and so were cheaper. Its first lumps were also cut down, as if they were deleted files.
 
-**Fix.** Accounts are in bytes, and only their bounds go by the cluster's rate. A report counts in full if it is under 10 s of that rate.
+**Fix.** Accounts are in bytes, and only their bounds go by the cluster's rate. [Each report now counts in full](tenants-pay-for-what-is-left.md).
 
 **Cost.** None measured. A tenant can still lead by what has not been reported yet, which is up to 64 MB of each shuffle on each host, and a second.
 
-**Test.** `OrderTest.aTenantWhoseBytesAreReportedInLumpsPaysForThemAll`.
+**Test.** `TenantsTest.aTenantWhoseBytesAreReportedInLumpsPaysForThemAll`.

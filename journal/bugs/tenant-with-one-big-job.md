@@ -17,5 +17,5 @@ Fair charging exposed two more faults in `JobRulesTest`, which had passed becaus
 
 **Cost.** One more report from a host for each 64 MB that it sends.
 
-**Tests.** `OrderTest.aTenantWhoseBytesAreReportedInLumpsPaysForThemAll` and the two after it, `PageCachePathTest.theControllerHearsOfAHugeShufflesProgressAsOftenAsOfASmallOnes`,
+**Tests.** `TenantsTest.aTenantWhoseBytesAreReportedInLumpsPaysForThemAll` and the two after it, `PageCachePathTest.theControllerHearsOfAHugeShufflesProgressAsOftenAsOfASmallOnes`,
 and `JobRulesTest.aTenantsFloodLeavesAnotherItsShare`, which is unchanged.
