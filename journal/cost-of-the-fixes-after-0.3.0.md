@@ -168,6 +168,20 @@ The first commit is the earliest whose load generator does not stall. All six ru
 
 No cost shows.
 
+## Two cores
+
+    taskset -c 0,1 ./foreflow bench datapath --load small --each 2s --repeat 3
+
+Each commit ran five times, and each figure is the mean of a run's three rounds. The servers are still being compiled throughout, and share the cores with the client and the agent.
+
+| | f8a86fc8 | 4cb2564e |
+|---|---|---|
+| 10 kB blocks with the hook, thousands a second | 8.4, 10.0, 10.0, 8.2, 11.9 | 6.6, 6.0, 5.7, 6.4, 7.5 |
+| The plain server | 11.8, 10.9, 10.0, 11.8, 12.9 | 9.8, 8.4, 9.8, 9.1, 8.1 |
+| The first over the second | 0.72, 0.92, 1.00, 0.70, 0.92 | 0.68, 0.71, 0.59, 0.71, 0.92 |
+
+By the medians, the hooked server is 36% slower than with 0.3.0. The plain one, which no fix touches, is 23% slower, perhaps because the hooked one compiles for longer beside it.
+
 ## Not measured
 
 - Fetches after 9a72531b, leases after 5c6ac8ad, tables and MapReduce after 907b1219, and large blocks after 06b4b48c.
