@@ -180,7 +180,9 @@ Each commit ran five times, and each figure is the mean of a run's three rounds.
 | The plain server | 11.8, 10.9, 10.0, 11.8, 12.9 | 9.8, 8.4, 9.8, 9.1, 8.1 |
 | The first over the second | 0.72, 0.92, 1.00, 0.70, 0.92 | 0.68, 0.71, 0.59, 0.71, 0.92 |
 
-By the medians, the hooked server is 36% slower than with 0.3.0. The plain one, which no fix touches, is 23% slower, perhaps because the hooked one compiles for longer beside it.
+By the medians, the hooked server is 36% slower than with 0.3.0. The plain one, which no fix touches, is 23% slower, and the cause of that is not known.
+Three more runs of six rounds, on a fresh machine, did not repeat the loss at the start: the first three rounds gave 5.9, 11.8 and 12.5 thousand with the hook of 0.3.0, and 11.0, 12.4 and 11.0 with the new one.
+Their last three gave 13.4, 20.3 and 21.1 against 17.0, 16.7 and 17.6. In the first round of all eight runs, the new hook had 39 to 94% of the plain server's rate.
 
 ## Not measured
 

@@ -21,35 +21,35 @@ import org.junitpioneer.jupiter.ExpectedToFail;
         matches = "true",
         disabledReason = "it needs cores 0 and 1 to itself; say so with -Didle=true")
 class CrowdedCoresIT {
+    private static final int STARTS = 5;
+
     @TempDir
     Path directory;
 
     @Test
     @ExpectedToFail(value = "the hook and the agent take processor time", withExceptions = AssertionError.class)
     void cachedBlocksComeAsFastAsWithoutForeflow() throws IOException {
+        double shares = 0;
+        for (int start = 0; start < STARTS; start++) {
+            JsonNode round = roundOnNewServers();
+            shares += fetchRate(round, "agent") / fetchRate(round, "direct");
+        }
+
+        assertThat(shares / STARTS).isGreaterThan(0.97);
+    }
+
+    private JsonNode roundOnNewServers() throws IOException {
+        List<String> twoCores = List.of("taskset", "--cpu-list", "0,1");
         Ended bench = new FrameworkLab(directory, "spark")
-                .foreflowUnder(
-                        List.of("taskset", "--cpu-list", "0,1"),
-                        "bench",
-                        "datapath",
-                        "--load=small",
-                        "--each=2s",
-                        "--repeat=3",
-                        "--out=" + directory);
+                .foreflowUnder(twoCores, "bench", "datapath", "--load=small", "--each=2s", "--out=" + directory);
         if (bench.status() != 0) {
             // A failed fetch must not pass for the expected failure.
             throw new IllegalStateException(bench.output());
         }
-        JsonNode rounds =
-                Json.MAPPER.readTree(directory.resolve("report.json").toFile()).required("rounds");
-
-        assertThat(fetchRate(rounds, "agent") / fetchRate(rounds, "direct")).isGreaterThan(0.97);
+        return Json.MAPPER.readTree(directory.resolve("report.json").toFile()).requiredAt("/rounds/0");
     }
 
-    private static double fetchRate(JsonNode rounds, String route) {
-        return rounds.valueStream()
-                .mapToDouble(round ->
-                        round.required(route).required("fetches_per_second").asDouble())
-                .sum();
+    private static double fetchRate(JsonNode round, String route) {
+        return round.required(route).required("fetches_per_second").asDouble();
     }
 }

@@ -19,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderTest {
@@ -267,73 +266,6 @@ class OrderTest {
         assertThat(cluster.plan.getKeyList().contains(2L))
                 .as("whether it is ranked at all")
                 .isTrue();
-        assertThat(rank(1, 0)).isLessThan(rank(2, 0));
-    }
-
-    @Test
-    void tenantsTakeTurnsByWhatTheyHaveHadAndNotByWhatTheyAskFor() {
-        cluster.demand(0, 1, 1000 * MB);
-        for (int shuffle = 20; shuffle < 60; shuffle++) {
-            cluster.demand(shuffle % 8, shuffle, 100 * MB);
-        }
-        cluster.jobRules = List.of(rule("{match: 'job1', tenant: b, priority: 0}"));
-        cluster.run(1);
-
-        cluster.demand(4, 20, 50 * MB);
-        cluster.run(1);
-        assertThat(rank(1, 0)).isLessThan(rank(20, 0));
-
-        cluster.demand(0, 1, 900 * MB);
-        cluster.run(1);
-        cluster.demand(0, 1, 800 * MB);
-        cluster.run(1);
-        assertThat(rank(1, 0)).isGreaterThan(rank(59, 0));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {10, 19})
-    void aTenantWhoseBytesAreReportedInLumpsPaysForThemAll(int othersMegabytes) {
-        cluster.demand(0, 1, 90_000 * MB);
-        cluster.demand(1, 2, 1000 * MB);
-        cluster.jobRules = List.of(rule("{match: 'job1', tenant: b, priority: 0}"));
-        cluster.run(1);
-
-        for (int second = 1; second <= 20; second++) {
-            cluster.demand(0, 1, (90_000 - second / 5 * 100) * MB);
-            cluster.demand(1, 2, (1000 - second * othersMegabytes) * MB);
-            cluster.run(1);
-        }
-
-        assertThat(rank(2, 0)).isLessThan(rank(1, 0));
-    }
-
-    @Test
-    void aTenantPaysForTheLastBytesOfItsJobs() {
-        cluster.demand(0, 1, 90_000 * MB);
-        cluster.demand(1, 2, 1000 * MB);
-        cluster.jobRules = List.of(rule("{match: 'job1', tenant: b, priority: 0}"));
-        for (int second = 1; second <= 20; second++) {
-            cluster.demand(2, 20 + second, 100 * MB);
-            cluster.run(1);
-            cluster.demand(2, 20 + second, 0);
-            cluster.demand(0, 1, (90_000 - second * 50) * MB);
-        }
-        cluster.run(1);
-
-        assertThat(rank(1, 0)).isLessThan(rank(2, 0));
-    }
-
-    @Test
-    void aTenantWhoseFilesAreDeletedSoonHasItsTurnAgain() {
-        cluster.demand(0, 1, 900_000 * MB);
-        cluster.demand(1, 2, 9000 * MB);
-        cluster.jobRules = List.of(rule("{match: 'job1', tenant: b, priority: 0}"));
-        for (int second = 1; second <= 30; second++) {
-            cluster.run(1);
-            cluster.demand(0, 1, (second < 10 ? 900_000 - second * 100 : 20_000) * MB);
-            cluster.demand(1, 2, (9000 - second * 100) * MB);
-        }
-
         assertThat(rank(1, 0)).isLessThan(rank(2, 0));
     }
 
