@@ -50,8 +50,9 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Leases need the collector and the compilers that a controller ships with. -->
-          <argLine>-Xmx2g -XX:+UseZGC</argLine>
+          <!-- Leases need the collector and the compilers that a controller ships with.
+               With no soft limit, ZGC waits until the heap is nearly full, and then stalls threads. -->
+          <argLine>-Xmx2g -XX:SoftMaxHeapSize=1g -XX:+UseZGC</argLine>
         </configuration>
       </plugin>
     </plugins>

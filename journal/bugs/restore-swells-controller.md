@@ -20,4 +20,4 @@ We tried keeping the saved runs encoded, and parsing and storing 1.5 MB at a tim
 | Of 2 shuffles, in 65 MB | 205 MB | 996 MB | 792 MB |
 | Of 20 shuffles, in 414 MB | 435 MB | 1,520 MB | 1,616 MB |
 
-A shuffle of a stored run takes 56 bytes and a reference, so packing those is the next thing to try. `LargeRestoreIT` is expected to fail.
+A shuffle of a stored run takes 56 bytes and a reference, so packing those is the next thing to try. `LargeRestoreIT`, which also polls the backup, is expected to fail. It has measured 2.4 and 2.9 GB.

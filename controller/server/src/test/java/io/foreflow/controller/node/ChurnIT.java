@@ -15,6 +15,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
@@ -28,20 +30,34 @@ class ChurnIT {
     private static final int FIRST_HOSTS = 10;
     private static final int NEW_HOSTS = 100;
 
+    /** Compiling for 113 nodes takes a whole core for as long as a churn lasts, and a small machine has none to spare. */
+    @BeforeAll
+    static void compileFirstOnFewCores(@TempDir(factory = InMemory.class) Path logs) throws Exception {
+        if (Runtime.getRuntime().availableProcessors() < 4) {
+            churn(logs, host -> {});
+        }
+    }
+
     @Test
     void aHundredHostsJoinAndAThirdOfThemVanishAndNoOtherLosesItsLease(@TempDir(factory = InMemory.class) Path logs)
             throws Exception {
-        churn(logs);
+        churn(logs, ChurnIT::assertNeverLapsed);
     }
 
     /** Nothing else may write much to that disk meanwhile. */
     @Test
     @Tag("long")
     void soItIsWhenEveryCommitWaitsForARealDisk(@TempDir Path logs) throws Exception {
-        churn(logs);
+        churn(logs, ChurnIT::assertNeverLapsed);
     }
 
-    private static void churn(Path logs) throws Exception {
+    private static void assertNeverLapsed(Host host) {
+        assertThat(host.client.status().transfers().acknowledged()).isPositive();
+        assertThat(host.sessions).as("sessions").hasValue(1);
+        assertThat(host.client.status().session().lapses()).as("lapses").isZero();
+    }
+
+    private static void churn(Path logs, Consumer<Host> check) throws Exception {
         ScheduledExecutorService night = Executors.newSingleThreadScheduledExecutor();
         try (JoinedCluster cluster = new JoinedCluster(3)) {
             cluster.logs = (config, network, machine, onFailure) ->
@@ -67,11 +83,7 @@ class ChurnIT {
                         .pollDelay(Duration.ZERO)
                         .until(() -> host.topology.serving().boxed().toList(), numbers::equals);
             }
-            assertThat(serving).allSatisfy(host -> {
-                assertThat(host.client.status().transfers().acknowledged()).isPositive();
-                assertThat(host.sessions).as("sessions").hasValue(1);
-                assertThat(host.client.status().session().lapses()).as("lapses").isZero();
-            });
+            assertThat(serving).allSatisfy(check);
         } finally {
             night.shutdownNow();
         }
