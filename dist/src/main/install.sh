@@ -221,7 +221,6 @@ printf '%s\n' "$("$home/foreflow" --version 2>/dev/null)" "$("$release/foreflow"
     fail "$home is newer than this release. Run $home/install or, to go back, first move that link back"
 if [ -n "$controller" ]; then
     "$release/foreflow" controller --check-here --config "$controller/controller.yaml"
-    [ -s "$controller/authority.pem" ] && [ -s "$controller/authority.key" ] || fail "$controller lacks the authority's files; copy it again"
     id foreflow >/dev/null 2>&1 || useradd --system foreflow
     require_java_for foreflow
 fi

@@ -184,6 +184,14 @@ class InstallFaultsIT {
     }
 
     @Test
+    void aControllerWithATopologyFileNeedsNoKeyOfTheAuthority() throws Exception {
+        assertThat(onHost("""
+                        echo 'topology: topology.yaml' >controller/controller.yaml; rm controller/authority.key
+                        put_in; ls /etc/systemd/system
+                        """)).contains("foreflow-controller.service");
+    }
+
+    @Test
     void theManualsUpgradeRenewsTheUnitsAndKeepsTheirUser() throws Exception {
         String command = "/opt/foreflow/install --no-hook /etc/foreflow";
         assertThat(Path.of("../docs/upgrading.md")).content().contains(command);

@@ -123,6 +123,7 @@ public final class ClusterPlanner implements Planner {
         // An agent's work is still there, and goes on without guidance.
         if (node.role() == NodeId.Role.AGENT) {
             agents.clear(node.index());
+            disks.forgetQueues(node.index());
         } else if (node.role() == NodeId.Role.LEAF) {
             routing.leafLeft(node.index());
         }

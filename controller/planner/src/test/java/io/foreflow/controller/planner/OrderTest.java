@@ -139,6 +139,19 @@ class OrderTest {
     }
 
     @Test
+    void theQueueOfAnAgentThatHasLeftBrakesNothing() {
+        cluster.demand(0, 1, 30_000 * MB);
+        cluster.queue(0, 50);
+        cluster.run(2);
+        assertThat(braked(1)).isTrue();
+
+        cluster.planner.left(new NodeId(NodeId.Role.AGENT, 0), cluster.nowNanos);
+        cluster.run(2);
+
+        assertThat(braked(1)).isFalse();
+    }
+
+    @Test
     void aShuffleOvertakesASmallerOneWhileTheBusiestDiskIdlesForIt() {
         cluster.demand(0, 1, 30_000 * MB);
         cluster.place(0, 1, 0, 2, 1, 10 * MB);

@@ -68,6 +68,13 @@ public final class DiskReadings {
         }
     }
 
+    /** Nobody will say when they have emptied, and the disks' rates still hold. */
+    public void forgetQueues(int host) {
+        for (int number : numbersOf(host)) {
+            states.set(number, state(number).toBuilder().clearQueuedMillis().build());
+        }
+    }
+
     public DiskState state(int number) {
         return states.get(number);
     }
