@@ -140,12 +140,7 @@ class DataNodeTest implements BlockDisk {
     void aLongReadThatNeedsItsDiskWaitsUpToTwoSecondsWhileThatWritesWhatIsBehind() throws IOException {
         isDiskMoving = true;
         readFirstStepWhileWritesAreBehind(2 * MB);
-        node.opened(2, call(DEVICE, 0, MB));
-        node.asked(2, 0);
-        timers.passMillis(1950);
-        assertThat(loads).hasSize(1);
-        timers.passMillis(100);
-        assertThat(loads).hasSizeGreaterThan(1);
+        assertOnlyAShortReadGoesForTwoSeconds();
     }
 
     @Test
@@ -155,12 +150,7 @@ class DataNodeTest implements BlockDisk {
         areWritesBehind = true;
         node.opened(1, call(DEVICE, 0, 30 * MB));
         node.asked(1, 0);
-        node.opened(2, call(DEVICE, 0, MB));
-        node.asked(2, 0);
-        timers.passMillis(1950);
-        assertThat(loads).hasSize(1);
-        timers.passMillis(100);
-        assertThat(loads).hasSizeGreaterThan(1);
+        assertOnlyAShortReadGoesForTwoSeconds();
     }
 
     @Test
@@ -229,6 +219,15 @@ class DataNodeTest implements BlockDisk {
         device = DEVICE + 1;
         timers.passMillis(2000);
         assertThat(node.opened(10, call(device, 0, MB))).isTrue();
+    }
+
+    private void assertOnlyAShortReadGoesForTwoSeconds() throws IOException {
+        node.opened(2, call(DEVICE, 0, MB));
+        node.asked(2, 0);
+        timers.passMillis(1950);
+        assertThat(loads).hasSize(1);
+        timers.passMillis(100);
+        assertThat(loads).hasSizeGreaterThan(1);
     }
 
     private void readFirstStepWhileWritesAreBehind(long diskBytes) throws IOException {
