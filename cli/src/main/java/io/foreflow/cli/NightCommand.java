@@ -39,11 +39,12 @@ final class NightCommand implements Callable<Integer> {
         List<Run> batch =
                 night.timeline().stream().filter(run -> !run.longLived()).toList();
         List<Run> longLived = night.timeline().stream().filter(Run::longLived).toList();
-        StringBuilder text = new StringBuilder("%s. Failed: %d. Still running: %d.%n"
+        StringBuilder text = new StringBuilder("%s. Failed: %d. Still running: %d.%s%n"
                 .formatted(
                         summary(night.startMillis(), night.endMillis(), batch.size()),
                         batch.stream().filter(Run::failed).count(),
-                        batch.stream().filter(run -> run.endMillis() == 0).count()));
+                        batch.stream().filter(run -> run.endMillis() == 0).count(),
+                        night.jobsToCome() == 0 ? "" : " Still to come: " + night.jobsToCome() + "."));
         night.caveats().forEach(caveat -> text.append("WARNING: " + caveat + ".\n"));
         long unlisted = batch.stream().filter(Run::unlisted).count();
         if (unlisted > 0) {

@@ -80,8 +80,8 @@ final class SavingWords {
                             night.endMillis(),
                             (int) (night.saved().watchedJobs() + night.saved().unwatchedJobs()),
                             night.saved()))
-                    .filter(whole ->
-                            night.timeline().stream().allMatch(run -> run.longLived() || run.endMillis() != 0));
+                    .filter(whole -> night.jobsToCome() == 0
+                            && night.timeline().stream().allMatch(run -> run.longLived() || run.endMillis() != 0));
             List<Earlier> nights =
                     Stream.concat(night.earlier().stream(), tonight.stream()).toList();
             return new Comparison(

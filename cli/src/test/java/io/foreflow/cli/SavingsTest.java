@@ -206,6 +206,22 @@ class SavingsTest {
     }
 
     @Test
+    void aNightWhoseNextJobIsNotYetDueIsNotCompared() {
+        for (String ofNight : List.of("observe", "observe", "active")) {
+            long startMillis = nowMillis;
+            mode = ofNight;
+            run("a", 100, 0);
+            nowMillis += 3_600_000;
+            run("b", 100, 0);
+            nowMillis = startMillis + DAY;
+        }
+
+        run("a", 100, 0.5);
+
+        assertThat(night()).contains("Still to come: 1.", "1 managed night(s) of about 2 jobs took a mean of 1:03:20");
+    }
+
+    @Test
     void aJobWasFetchingOnlyWhileAFetchWasOpen() {
         JobRun job = start("a");
         work(50, 0);

@@ -7,13 +7,21 @@ import java.util.Map;
 /** Measures one connection from an executor, whose tasks share it. */
 public final class ConnectionMeter {
     /** A reducer is known by the first partition that it asks for. */
-    record ReducerId(long shuffle, int partition) {}
+    record ReducerId(long shuffle, int partition) {
+        static ReducerId of(Block block) {
+            return new ReducerId(block.output().shuffle().key(), block.firstPartition());
+        }
+    }
 
     final FetchMeter host;
     final int clientHost;
     boolean isTimed = true;
 
     private final Map<ReducerId, WaitingReducer> reducers = new HashMap<>();
+    /** Of the reducers that wait only for the reply that lets them ask. */
+    private final Map<ReducerId, FetchTiming> openings = new HashMap<>();
+
+    private int fetchesWithServer;
     private Wait pace = Wait.READING;
 
     ConnectionMeter(FetchMeter host, int clientHost) {
@@ -21,18 +29,24 @@ public final class ConnectionMeter {
         this.host = host;
     }
 
+    /** The server has accepted a call for blocks from this one on. Its reply goes behind the blocks that it already has to send. */
+    public void opening(Block first, long nowNanos) {
+        ReducerId id = ReducerId.of(first);
+        if (fetchesWithServer > 0 && !reducers.containsKey(id)) {
+            FetchTiming opening = begin(id, first, false, nowNanos);
+            openings.put(id, opening);
+            opening.opening(nowNanos);
+        }
+    }
+
     /** {@code managed} says whether the agent schedules the fetch, or only watches it. */
     public FetchTiming arrived(Block block, boolean managed, long nowNanos) {
-        ReducerId id = new ReducerId(block.output().shuffle().key(), block.firstPartition());
-        WaitingReducer reducer = reducers.get(id);
-        if (reducer == null) {
-            reducer = new WaitingReducer(
-                    this, id, host.account(block.output().shuffle().name(), nowNanos), nowNanos);
-            reducers.put(id, reducer);
-            host.waiting.add(this);
+        ReducerId id = ReducerId.of(block);
+        FetchTiming fetch = begin(id, block, managed, nowNanos);
+        FetchTiming opening = openings.remove(id);
+        if (opening != null) {
+            opening.opened(nowNanos);
         }
-        FetchTiming fetch = new FetchTiming(reducer, block.output().disk(), managed, nowNanos);
-        reducer.add(fetch, nowNanos);
         if (!managed) {
             // It is passed on in this turn of the loop, which is no hold however busy the machine is.
             fetch.sent(nowNanos);
@@ -59,6 +73,17 @@ public final class ConnectionMeter {
         isTimed = false;
     }
 
+    void wentToServer() {
+        fetchesWithServer++;
+    }
+
+    void leftServer(long nowNanos) {
+        if (--fetchesWithServer == 0) {
+            openings.values().forEach(opening -> opening.opened(nowNanos));
+            openings.clear();
+        }
+    }
+
     void stoppedWaiting(ReducerId reducer) {
         reducers.remove(reducer);
         if (reducers.isEmpty()) {
@@ -72,5 +97,18 @@ public final class ConnectionMeter {
 
     void sample(long nowNanos) {
         reducers.values().forEach(reducer -> reducer.sample(nowNanos));
+    }
+
+    private FetchTiming begin(ReducerId id, Block block, boolean managed, long nowNanos) {
+        WaitingReducer reducer = reducers.get(id);
+        if (reducer == null) {
+            reducer = new WaitingReducer(
+                    this, id, host.account(block.output().shuffle().name(), nowNanos), nowNanos);
+            reducers.put(id, reducer);
+            host.waiting.add(this);
+        }
+        FetchTiming fetch = new FetchTiming(reducer, block.output().disk(), managed, nowNanos);
+        reducer.add(fetch, nowNanos);
+        return fetch;
     }
 }

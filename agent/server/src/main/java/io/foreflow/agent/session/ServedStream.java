@@ -70,6 +70,9 @@ public final class ServedStream {
         if (!session.isActive() || !session.scheduler().letPass(found, connection.clientHost, session.heard())) {
             fetches = new ServedFetch[chunks];
         }
+        if (asked == 0) {
+            connection.meter.opening(found.get(0), session.nowNanos());
+        }
         int goneBefore = gone;
         gone = answered;
         for (int chunk = answered; chunk < asked; chunk++) {

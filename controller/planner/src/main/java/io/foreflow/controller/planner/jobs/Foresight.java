@@ -240,11 +240,13 @@ public final class Foresight {
     }
 
     public Optional<NightReport> night(int back, List<String> warnings) {
-        long tonight = nights.numberAt(wallMillis.getAsLong());
+        Tonight now = survey.renew(times, wallMillis).tonight();
+        long tonight = nights.numberAt(now.nowMillis);
         List<JobRun> stored = log.runs();
         List<JobRule> inForce = rules.get();
         LongLived longLived = new LongLived(stored, tonight, inForce, nights);
-        return NightReport.of(Retention.recent(stored, nights, tonight), back, longLived, inForce, nights, warnings);
+        return NightReport.of(
+                Retention.recent(stored, nights, tonight), back, now, longLived, inForce, nights, warnings);
     }
 
     /** The name that its user gave a job, or an empty one if it is not known. */

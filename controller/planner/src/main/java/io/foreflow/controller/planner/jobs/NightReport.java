@@ -20,6 +20,7 @@ import java.util.function.Function;
  *
  * @param startMillis of the first job. Here and in the end, the chain and the earlier nights, long-lived runs do not count
  * @param endMillis of the last job that has ended, or 0
+ * @param jobsToCome those that are still expected, and have not started
  * @param timeline every job, in the order of their starts
  * @param criticalPath the job that ended last, after the chain of jobs that it is taken to have waited for
  * @param earlier the nights before, newest first
@@ -28,6 +29,7 @@ import java.util.function.Function;
 public record NightReport(
         long startMillis,
         long endMillis,
+        long jobsToCome,
         List<Run> timeline,
         List<Run> criticalPath,
         Saved saved,
@@ -82,6 +84,7 @@ public record NightReport(
     static Optional<NightReport> of(
             List<JobRun> runs,
             int back,
+            Tonight tonight,
             LongLived longLived,
             List<JobRule> rules,
             Nights nights,
@@ -123,6 +126,9 @@ public record NightReport(
         return Optional.of(new NightReport(
                 span.startMillis,
                 span.endMillis,
+                nights.numberAt(span.startMillis) == nights.numberAt(tonight.nowMillis)
+                        ? tonight.parts.stream().filter(Tonight.Part::isToCome).count()
+                        : 0,
                 night.stream().map(describe).toList(),
                 path,
                 span.saved,
