@@ -31,7 +31,10 @@ final class Caveats {
         add(
                 caveats,
                 "Running, but not among tonight's usual jobs, so the night may end later",
-                strangers.stream().map(Stranger::run).toList());
+                strangers.stream()
+                        .filter(Stranger::isOfBatch)
+                        .map(Stranger::run)
+                        .toList());
         name(
                 caveats,
                 "Left out, since they have failed or are overdue. If they do run, the night may end later",

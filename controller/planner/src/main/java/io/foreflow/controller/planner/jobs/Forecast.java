@@ -106,7 +106,9 @@ public record Forecast(
             }
         }
         for (Stranger stranger : strangers) {
-            end = new Estimate(end.earliest(), end.expected(), Math.max(end.latest(), stranger.latestSeconds()));
+            if (stranger.isOfBatch()) {
+                end = new Estimate(end.earliest(), end.expected(), Math.max(end.latest(), stranger.latestSeconds()));
+            }
             if (stranger.latestSeconds() > stranger.deadlineSeconds()) {
                 atRisk.add(new AtRisk(stranger.run().getName(), tonight.millisAt(stranger.deadlineSeconds()), 0, 0));
             }

@@ -186,8 +186,8 @@ public final class Foresight {
         List<String> caveats = new ArrayList<>(warnings);
         Map<Identity, JobRun> otherRuns = routine.jobs.isEmpty() ? Map.of() : routine.identifyOtherwise(now.runs());
         List<Stranger> strangers = running.stream()
-                .filter(run -> tonight.partOf(run.getId()).isEmpty() && !routine.longLived.includesAt(run, nowMillis))
-                .map(run -> Stranger.of(run, tonight, rules.get()))
+                .filter(run -> tonight.partOf(run.getId()).isEmpty())
+                .flatMap(run -> Stranger.of(run, tonight, rules.get()).stream())
                 .toList();
         if (!routine.jobs.isEmpty()) {
             caveats.addAll(Caveats.of(tonight, strangers, now.identified(), otherRuns));

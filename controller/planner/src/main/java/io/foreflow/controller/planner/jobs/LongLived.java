@@ -39,6 +39,8 @@ final class LongLived {
     /** A run that has not ended has lasted until then at least. */
     private final long knownUntilMillis;
 
+    private final Map<Identity, List<JobRun>> byJob;
+
     /** Those that are judged by their names, each with its newest run. */
     private final Map<Identity, JobRun> jobs = new HashMap<>();
 
@@ -51,7 +53,7 @@ final class LongLived {
         names = new JobNames(nights.split(runs).values());
         knownUntilMillis =
                 runs.stream().mapToLong(JobRun::getStartMillis).reduce(nights.millisAt(tonight, 0), Math::max);
-        Map<Identity, List<JobRun>> byJob = runs.stream().collect(Collectors.groupingBy(names::jobOf));
+        byJob = runs.stream().collect(Collectors.groupingBy(names::jobOf));
         byJob.forEach((job, ofJob) -> {
             if (areMostlyLong(ofJob)) {
                 jobs.put(job, ofJob.get(ofJob.size() - 1));
@@ -89,6 +91,17 @@ final class LongLived {
                 run.getEndMillis() == 0
                         ? run.toBuilder().setEndMillis(nowMillis).build()
                         : run);
+    }
+
+    /** The time within which nine in ten of its job's runs have ended, if those are a {@linkplain #isSeries series}. */
+    Optional<Double> secondsInSeries(JobRun run) {
+        return Optional.ofNullable(byJob.get(names.jobOf(run)))
+                .filter(this::isSeries)
+                .flatMap(ofJob -> ofJob.stream()
+                        .map(each -> (endMillisOf(each) - each.getStartMillis()) / 1e3)
+                        .sorted()
+                        .skip(ofJob.size() * 9L / 10)
+                        .findFirst());
     }
 
     /** The other runs. */

@@ -6,6 +6,7 @@ import io.foreflow.wire.ShuffleStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,6 +23,8 @@ final class RecurringJob {
      * @param clockSeconds how far into a night the clock would start it, unless its start has moved with those jobs' ends
      */
     record Doubt(List<RecurringJob> jobs, OptionalDouble clockSeconds) {}
+
+    private static final double USUAL_FACTOR_MAX = 1.5;
 
     final Identity identity;
     /** By night. */
@@ -75,14 +78,13 @@ final class RecurringJob {
         this.runs = runs;
         tookSeconds = median(runs.values(), RecurringJob::seconds);
 
+        // The newest plan counts, unless it was an odd night's. A run with no shuffles may not have been watched.
         int count = runs.descendingMap().values().stream()
-                .mapToInt(JobRun::getShufflesCount)
-                .filter(steps -> steps > 0)
-                .findFirst()
-                .orElse(0);
-        List<JobRun> alike = runs.values().stream()
-                .filter(run -> run.getShufflesCount() == count)
-                .toList();
+                .map(JobRun::getShufflesCount)
+                .distinct()
+                .min(Comparator.comparingDouble(this::oddnessOfPlan).thenComparing(steps -> steps == 0))
+                .orElseThrow();
+        List<JobRun> alike = runsWith(count);
         shuffles = IntStream.range(0, count)
                 .mapToObj(step -> ShuffleStep.newBuilder()
                         .setLeadSeconds((float)
@@ -107,6 +109,18 @@ final class RecurringJob {
                     computeSeconds[step + 1] + shuffles.get(step).getLeadSeconds() + ownDelaySeconds[step];
             aloneSeconds[step] = aloneSeconds[step + 1] + shuffles.get(step).getAloneSeconds();
         }
+    }
+
+    private List<JobRun> runsWith(int shuffleCount) {
+        return runs.values().stream()
+                .filter(run -> run.getShufflesCount() == shuffleCount)
+                .toList();
+    }
+
+    /** By what factor the runs with so many shuffles differ from its usual length, or the most that is not odd. */
+    private double oddnessOfPlan(int shuffleCount) {
+        double factor = (1 + median(runsWith(shuffleCount), RecurringJob::seconds)) / (1 + tookSeconds);
+        return Math.max(USUAL_FACTOR_MAX, Math.max(factor, 1 / factor));
     }
 
     /** What is left of it once so many of its shuffles are over. */

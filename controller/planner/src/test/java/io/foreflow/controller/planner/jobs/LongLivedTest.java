@@ -175,6 +175,35 @@ class LongLivedTest {
         assertThat(foresight.forecast().longLived()).containsExactly("server");
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 5, false", "10, 50, true", "30, 5, true"})
+    void anHourlyJobBesideABatchIsStillHeldToItsDeadline(int usualMinutes, int ageMinutes, boolean isAtRisk) {
+        batch();
+        double start = NOW - ageMinutes / 60.0;
+        IntStream.rangeClosed(1, 100).forEach(back -> ran("rollup", start - back, start - back + usualMinutes / 60.0));
+        ran("rollup", start, Double.NaN);
+        ran("server", -96, Double.NaN);
+        rules = List.of(SettingsFile.parse("{match: '*', deadline: 20m}", JobRule.class));
+
+        Forecast forecast = foresight.forecast();
+        assertThat(forecast.atRisk())
+                .extracting(Forecast.AtRisk::job)
+                .isEqualTo(isAtRisk ? List.of("extract", "rollup") : List.of("extract"));
+        assertThat(forecast.latestEndMillis()).isLessThan(millis(5.5));
+        assertThat(forecast.longLived()).containsExactly("rollup", "server");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"02:00, 0", "02:55, 1"})
+    void aTimeOfDayIsMissedOnlyByTheRunThatBeganBeforeIt(String time, int atRisk) {
+        batch();
+        IntStream.rangeClosed(-100, 1).forEach(hour -> ran("rollup", hour + 0.5, hour + 0.9));
+        ran("rollup", 2.5, Double.NaN);
+        rules = List.of(SettingsFile.parse("{match: rollup, deadline: '" + time + "'}", JobRule.class));
+
+        assertThat(foresight.forecast().atRisk()).hasSize(atRisk);
+    }
+
     @Test
     void anHourlyJobDoesNotEndTheSecondNightOfABatch() {
         IntStream.range(-30, (int) NOW).forEach(hour -> ran("load", hour, hour + 0.5));
