@@ -11,8 +11,10 @@ import io.foreflow.common.status.Waits;
 import io.foreflow.controller.watch.Measured;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code explain} says of real Spark applications, against Spark's own metrics of them. */
 @Tag("long")
@@ -69,6 +71,22 @@ class ExplainIT {
             Measured again = measured(cluster, slow, "0");
             assertThat(again.writtenBytes()).as("after a failover").isEqualTo(managed.writtenBytes());
             assertThat(again.waits()).isEqualTo(waits);
+        }
+    }
+
+    /** Each executor's second task asks while the server's thread is still sending the first one's blocks. */
+    @Test
+    @ExpectedToFail(value = "a call that the server has not read is not seen", withExceptions = AssertionError.class)
+    void soItDoesWhenObservedTasksTakeTurnsAtSlowDisks() throws IOException {
+        try (InstalledCluster cluster = new InstalledCluster()) {
+            cluster.setMode("observe");
+            cluster.setDiskRate(0, SLOW_BYTES_PER_SECOND);
+            cluster.setDiskRate(1, SLOW_BYTES_PER_SECOND);
+            Ended uneven = cluster.run(1, BYTES, List.of(0.04, 0.2, 0.07, 0.17, 0.09, 0.15, 0.11, 0.17));
+            explain(cluster, "uneven", uneven);
+
+            assertThat(measured(cluster, uneven, "0").waits().totalS())
+                    .isGreaterThan(uneven.fetchWaitS() - UNSEEN_SECONDS);
         }
     }
 

@@ -218,6 +218,11 @@ final class InstalledCluster implements AutoCloseable {
 
     /** Runs one application: a chain of so many shuffles, each of so many bytes. */
     Ended run(int shuffles, long bytes, String... settings) throws IOException {
+        return run(shuffles, bytes, Collections.nCopies(8, 0.125), settings);
+    }
+
+    /** The same, with each reducer's share of the bytes. */
+    Ended run(int shuffles, long bytes, List<Double> shares, String... settings) throws IOException {
         Path directory = sandbox.directory("application" + applications++);
         Path events = Files.createDirectory(directory.resolve("events"));
         List<Object> jobs = IntStream.range(0, shuffles)
@@ -233,7 +238,7 @@ final class InstalledCluster implements AutoCloseable {
                                 .mapToObj(map -> layout.name(map % 2))
                                 .toList(),
                         "shares",
-                        Collections.nCopies(8, 0.125)))
+                        shares))
                 .toList();
         Path results = directory.resolve("results.json");
         Path batch = Files.write(

@@ -2,26 +2,26 @@ package io.foreflow.agent.measure;
 
 import io.foreflow.common.model.Block;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** Measures one connection from an executor, whose tasks share it. */
 public final class ConnectionMeter {
     /** A reducer is known by the first partition that it asks for. */
-    record ReducerId(long shuffle, int partition) {
-        static ReducerId of(Block block) {
-            return new ReducerId(block.output().shuffle().key(), block.firstPartition());
-        }
-    }
+    record ReducerId(long shuffle, int partition) {}
+
+    /** A client that has asked for nothing in this time, with no fetch open, is not waiting for its streams. */
+    private static final long IDLE_NANOS = 500_000_000;
+
+    /** When a stream last began or a fetch ended. */
+    long busyNanos;
 
     final FetchMeter host;
     final int clientHost;
     boolean isTimed = true;
 
     private final Map<ReducerId, WaitingReducer> reducers = new HashMap<>();
-    /** Of the reducers that wait only for the reply that lets them ask. */
-    private final Map<ReducerId, FetchTiming> openings = new HashMap<>();
-
-    private int fetchesWithServer;
     private Wait pace = Wait.READING;
 
     ConnectionMeter(FetchMeter host, int clientHost) {
@@ -29,24 +29,22 @@ public final class ConnectionMeter {
         this.host = host;
     }
 
-    /** The server has accepted a call for blocks from this one on. Its reply goes behind the blocks that it already has to send. */
-    public void opening(Block first, long nowNanos) {
-        ReducerId id = ReducerId.of(first);
-        if (fetchesWithServer > 0 && !reducers.containsKey(id)) {
-            FetchTiming opening = begin(id, first, false, nowNanos);
-            openings.put(id, opening);
-            opening.opening(nowNanos);
-        }
+    /**
+     * A stream has been opened, whose client asks for all of its blocks at once. The server may hear of them much later, since
+     * replies and requests queue behind the blocks that it is sending. Give the result the time when it has, or the stream ends.
+     */
+    public LongConsumer awaitsRequests(Block first, long nowNanos) {
+        busyNanos = nowNanos;
+        WaitingReducer reducer = reducerOf(first, nowNanos);
+        reducer.streamOpened(nowNanos);
+        return reducer::streamAsked;
     }
 
     /** {@code managed} says whether the agent schedules the fetch, or only watches it. */
     public FetchTiming arrived(Block block, boolean managed, long nowNanos) {
-        ReducerId id = ReducerId.of(block);
-        FetchTiming fetch = begin(id, block, managed, nowNanos);
-        FetchTiming opening = openings.remove(id);
-        if (opening != null) {
-            opening.opened(nowNanos);
-        }
+        WaitingReducer reducer = reducerOf(block, nowNanos);
+        FetchTiming fetch = new FetchTiming(reducer, block.output().disk(), managed, nowNanos);
+        reducer.add(fetch, nowNanos);
         if (!managed) {
             // It is passed on in this turn of the loop, which is no hold however busy the machine is.
             fetch.sent(nowNanos);
@@ -73,17 +71,6 @@ public final class ConnectionMeter {
         isTimed = false;
     }
 
-    void wentToServer() {
-        fetchesWithServer++;
-    }
-
-    void leftServer(long nowNanos) {
-        if (--fetchesWithServer == 0) {
-            openings.values().forEach(opening -> opening.opened(nowNanos));
-            openings.clear();
-        }
-    }
-
     void stoppedWaiting(ReducerId reducer) {
         reducers.remove(reducer);
         if (reducers.isEmpty()) {
@@ -95,20 +82,31 @@ public final class ConnectionMeter {
         return pace;
     }
 
+    boolean isIdle(long nowNanos) {
+        return nowNanos - busyNanos >= IDLE_NANOS && reducers.values().stream().noneMatch(WaitingReducer::hasFetches);
+    }
+
+    void giveUpStreams() {
+        List.copyOf(reducers.values()).forEach(WaitingReducer::giveUpStreams);
+    }
+
     void sample(long nowNanos) {
         reducers.values().forEach(reducer -> reducer.sample(nowNanos));
     }
 
-    private FetchTiming begin(ReducerId id, Block block, boolean managed, long nowNanos) {
+    private WaitingReducer reducerOf(Block block, long nowNanos) {
+        ReducerId id = new ReducerId(block.output().shuffle().key(), block.firstPartition());
         WaitingReducer reducer = reducers.get(id);
         if (reducer == null) {
             reducer = new WaitingReducer(
-                    this, id, host.account(block.output().shuffle().name(), nowNanos), nowNanos);
+                    this,
+                    id,
+                    host.account(block.output().shuffle().name(), nowNanos),
+                    block.output().disk(),
+                    nowNanos);
             reducers.put(id, reducer);
             host.waiting.add(this);
         }
-        FetchTiming fetch = new FetchTiming(reducer, block.output().disk(), managed, nowNanos);
-        reducer.add(fetch, nowNanos);
-        return fetch;
+        return reducer;
     }
 }

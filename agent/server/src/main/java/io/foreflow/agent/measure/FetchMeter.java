@@ -175,6 +175,10 @@ public final class FetchMeter implements Observer {
     }
 
     void bookOpenFetches(long nowNanos) {
+        waiting.stream()
+                .filter(connection -> connection.isIdle(nowNanos))
+                .toList()
+                .forEach(ConnectionMeter::giveUpStreams);
         waiting.forEach(connection -> connection.sample(nowNanos));
     }
 

@@ -28,7 +28,6 @@ public final class FetchTiming {
             record(host.histograms.hold(), nowNanos - arrivedNanos);
             host.held(nowNanos - arrivedNanos);
             reducer.sent(nowNanos);
-            reducer.connection.wentToServer();
         }
     }
 
@@ -42,21 +41,6 @@ public final class FetchTiming {
     public void ended(long bytes, boolean readAhead, long nowNanos) {
         ended = true;
         count(bytes, readAhead, nowNanos);
-        reducer.remove(this, nowNanos);
-        if (sent) {
-            reducer.connection.leftServer(nowNanos);
-        }
-    }
-
-    /** In place of {@link #sent}, for the wait before a fetch can be asked for. That counts only as time. */
-    void opening(long nowNanos) {
-        sent = true;
-        reducer.sent(nowNanos);
-    }
-
-    /** In place of {@link #ended}, likewise. */
-    void opened(long nowNanos) {
-        ended = true;
         reducer.remove(this, nowNanos);
     }
 

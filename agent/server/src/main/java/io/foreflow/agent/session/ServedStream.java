@@ -42,6 +42,9 @@ public final class ServedStream {
     /** Of a stream that passes: from a request that finds none unanswered, until none is again. */
     private @Nullable FetchTiming passing;
 
+    /** Ends the wait for the requests that the server has not heard yet. */
+    private @Nullable LongConsumer unasked;
+
     /** @param unlabelledBytes hears the size of each answer until the stream's files have been found */
     public ServedStream(
             ServedConnection connection, long number, int chunks, Orders orders, LongConsumer unlabelledBytes) {
@@ -70,15 +73,15 @@ public final class ServedStream {
         if (!session.isActive() || !session.scheduler().letPass(found, connection.clientHost, session.heard())) {
             fetches = new ServedFetch[chunks];
         }
-        if (asked == 0) {
-            connection.meter.opening(found.get(0), session.nowNanos());
-        }
         int goneBefore = gone;
         gone = answered;
         for (int chunk = answered; chunk < asked; chunk++) {
             request(chunk);
         }
         passed(goneBefore - 1);
+        if (asked < chunks && unasked == null) {
+            unasked = connection.meter.awaitsRequests(found.get(0), session.nowNanos());
+        }
     }
 
     /** Releases the whole of it, unless the scheduler follows its chunks or it is over. */
@@ -98,6 +101,9 @@ public final class ServedStream {
         inLine = keepsLine;
         if (!blocks.isEmpty()) {
             request(chunk);
+        }
+        if (asked == chunks) {
+            expectNoRequests();
         }
         if (held && (!session.isActive() || isOutOfTrial())) {
             release(chunk);
@@ -145,6 +151,7 @@ public final class ServedStream {
     /** Whatever was asked for and not answered has been given up. */
     public void end() {
         ended = true;
+        expectNoRequests();
         noteGone(asked - 1);
         while (answered < asked) {
             finish(Events.FAILED);
@@ -156,6 +163,13 @@ public final class ServedStream {
         if (chunk >= gone) {
             noteGone(chunk);
             orders.release(number, chunk);
+        }
+    }
+
+    private void expectNoRequests() {
+        if (unasked != null) {
+            unasked.accept(session.nowNanos());
+            unasked = null;
         }
     }
 
