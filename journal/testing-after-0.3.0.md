@@ -103,9 +103,7 @@ None of these has been shown to be a bug, or ruled out.
 | Lead | Evidence |
 |---|---|
 | A restore of 391,000 runs was unfinished after 300 s | Seen under heavy load |
-| While a KDC was paused for 40 s, a running job showed as failed, and no failing source was named | Seen |
 | Equal tenants got 800 MB against about 310, just after one's shuffle was deleted | Seen twice |
-| `ExplainIT` failed: agents counted 11.9 s of waits, and Spark 17.0 | 1 of 3 runs after the fixes. 0.3.0 passed its one run |
 | Several racks that rejoin at once may make the planner late. One takes it up to 51 ms | Read |
 | After a passing fault, a controller that was restarted again was not ready within 45 s | 5 of 21 times, four of them on an overloaded machine |
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
@@ -119,7 +117,6 @@ None of these has been shown to be a bug, or ruled out.
 | Not all of thousands of slow readers count as marked: 1,897 of 2,003, and 3,501 of 6,000 | Seen twice |
 | With eight earlier holders of each number, a roster of 2,400 hosts may not fit the frame in which an agent gives it back | Read |
 | `handover.json` has no date, so a much later start may announce blocks that were read long ago | Read |
-| With only a DataNode's hook connected, `doctor` advised changing the shuffle service's user. It also printed one warning of expiry eight times | Seen once |
 | Beside Spark clients that got nearly three times as much, HDFS clients got a quarter less than without Foreflow | Seen once |
 | A leader on four cores handed over just after its first snapshot | Seen once. Two later runs had no election, but more lapses then |
 | Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |

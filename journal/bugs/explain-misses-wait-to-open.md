@@ -1,11 +1,22 @@
-# `explain` missed the wait of a task whose stream was being opened
+# `explain` missed the waits of tasks whose requests were queued
 
 **Found by** a run of `ExplainIT`, as a lead: agents counted 11.9 s of waits, and Spark 17.0.
 
-**How it showed.** Two tasks of one executor each fetched 11.6 MB from a disk of 2 MB/s. The first waits 5.8 s and the second 11.6. That is Spark's figure, and the agents' is short by the second task's first half.
+**How it showed.** With reducers of uneven sizes on disks of 4 MB/s, Spark counted 37 s in `observe` mode, and agents 23.5. That is just the time for which the disks were sending.
 
-**Cause.** Agents timed a task from its first request for a block. If its call came just after the other task's requests, the reply that it needs for that was queued behind their blocks, which the server gets at once while they are cached or only observed.
+**Cause.** Agents timed a task only while the server had one of its requests. A thread that waits for its disk reads the next request only once it has sent the last block, and an executor's tasks share that thread.
+So while nothing is held, only one of them seemed to wait. That fits the lead too, where two tasks waited 5.8 and 11.6 s for one disk.
 
-**Fix.** A task also counts as waiting from its call, for as long as the server has other blocks to send on that connection. A call that the server's thread has not read, since it waits for a disk, is still unseen.
+**Fix.** A task also waits from the call that opens its stream until the stream's last request, unless its connection has been idle for half a second.
+Counting only the time until its first request, behind blocks that the server already had, gained nothing. These are single runs, in seconds.
 
-**Test.** `WaitsToOpenTest`.
+| Mode | Spark | Agents before | Agents now |
+|---|---|---|---|
+| `observe` | 37 to 39 | 23.5 | 30.2 |
+| `active` | 39 | 35.0 | 37.3 |
+
+**Open.** The call itself can lie unread behind the same blocks, and nothing tells when it came. The time by the clock and the verdict do not depend on that.
+
+**Cost.** Two more bookings for each stream whose files are found before its last request.
+
+**Test.** `WaitsToOpenTest`. `ExplainIT.soItDoesWhenObservedTasksTakeTurnsAtSlowDisks` is an expected failure.
