@@ -138,9 +138,10 @@ record Explanation(
         }
         long untimedBytes = shuffle.waits().untimedBytes();
         if (untimedBytes == 0 || untimedBytes < traffic.totalBytes()) {
-            sentences.add(waits(
-                    "Reducers had fetches open for ",
-                    "A task may compute meanwhile, and its time to connect is not counted."));
+            sentences.add(
+                    waits(
+                            "Reducers had fetches open for ",
+                            "A task may compute meanwhile, and its time to connect, or until a busy server reads its call, is not counted."));
         }
         if (untimedBytes > 0) {
             sentences.add("No wait was measured for " + bytes(untimedBytes)
