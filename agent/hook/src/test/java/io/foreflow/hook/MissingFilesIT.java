@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -272,6 +273,32 @@ class MissingFilesIT extends OnHost {
         for (Fetch fetch : fetches) {
             fetch.awaitEveryByte();
         }
+    }
+
+    @Test
+    void heldFetchesWaitOnlyOnceForADirectoryThatStaysAway() throws Exception {
+        Map<String, String> settings = Map.of("spark.shuffle.io.retryWait", "8s", "spark.shuffle.io.maxRetries", "1");
+        Shuffle shuffle = host.start(Line.SPARK_4, settings).shuffle(0, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        Reducer reducer = host.reducer();
+        Fetch releasedLast = held(agent, () -> shuffle.fetch(reducer, 0));
+        Fetch releasedFirst = held(agent, () -> shuffle.fetch(reducer, 0));
+        Path directory = shuffle.file(0, "data").getParent();
+        Path away = Files.move(directory, home.resolve("away"));
+        releaseLatest(agent);
+        assertThatThrownBy(releasedFirst::awaitEveryByte).hasMessageContaining("FileNotFoundException");
+
+        releaseAll(agent);
+        assertThat(releasedLast.blocks().get(0)).failsWithin(Duration.ofSeconds(7));
+        assertThat(releasedLast.blocks().get(0)).isCompletedExceptionally();
+
+        Files.move(away, directory);
+        Fetch later = held(agent, () -> shuffle.fetch(reducer, 0));
+        Files.move(directory, away);
+        releaseLatest(agent);
+        Thread.sleep(500);
+        Files.move(away, directory);
+        later.awaitEveryByte();
     }
 
     /** Plain Spark would have sent the block before the move. */

@@ -34,6 +34,9 @@ final class Answers {
     private boolean wasScheduled;
     private long spentBytes;
 
+    /** When an answer last waited that long in vain. */
+    private @Nullable Long gaveUpNanos;
+
     Answers(Book book, TransportConf settings, Progress progress, Opening opening, Outlet outlet) {
         this.book = book;
         this.progress = progress;
@@ -160,8 +163,13 @@ final class Answers {
             }
         }
 
+        /** The agent releases a few requests at a time, and those that it still held have waited too. */
         private boolean mayWait() {
-            return putOffNanos == null || System.nanoTime() - putOffNanos < retriesNanos;
+            if (putOffNanos != null && System.nanoTime() - putOffNanos >= retriesNanos) {
+                gaveUpNanos = System.nanoTime();
+                return false;
+            }
+            return gaveUpNanos == null || answer == null || answer.askedNanos() - gaveUpNanos > 0;
         }
 
         /** Its disk may have failed before its request came, and closing for that would use up the other fetches' retries. */
