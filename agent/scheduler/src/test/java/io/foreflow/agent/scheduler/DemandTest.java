@@ -8,6 +8,7 @@ import io.foreflow.common.model.MapOutput;
 import io.foreflow.wire.Demand;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the planner hears of a shuffle of 100 MB. */
 class DemandTest {
@@ -35,6 +36,26 @@ class DemandTest {
         host.idle(2);
 
         assertThat(sentBytes()).isBetween(199 * MB, 200 * MB);
+    }
+
+    @Test
+    void aStageThatIsRunAgainPaysAsItGoes() {
+        host.fetchAll(outputs, 0, 40);
+        host.fetchAll(outputs, 0, 40);
+        host.idle(2);
+
+        assertThat(sentBytes()).isBetween(70 * MB, 80 * MB);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only reading ahead notices a second read", withExceptions = AssertionError.class)
+    void aSecondReadHasWorkLeftThoughNothingIsReadAhead() {
+        CacheHost bare = new CacheHost(TestHost.settings(false));
+        List<MapOutput> files = bare.find(0, 10, 100, 100_000);
+        bare.fetchAll(files, 0, 100);
+        bare.fetchAll(files, 0, 50);
+
+        assertThat(bare.scheduler.disks().get(0).remainingBytes()).isPositive();
     }
 
     private long sentBytes() {

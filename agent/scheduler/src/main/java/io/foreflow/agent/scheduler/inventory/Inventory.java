@@ -29,7 +29,7 @@ public final class Inventory {
     private final Reference2ObjectOpenHashMap<MapOutput, LocalOutput> outputs = new Reference2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<LocalShuffle> shuffles = new Long2ObjectLinkedOpenHashMap<>();
     private final ReferenceLinkedOpenHashSet<LocalShuffle> unreported = new ReferenceLinkedOpenHashSet<>();
-    /** Those whose demand has only shrunk, which can wait. */
+    /** Those that have only shrunk or been fetched from, which can wait. */
     private final ReferenceLinkedOpenHashSet<LocalShuffle> shrunk = new ReferenceLinkedOpenHashSet<>();
     /** Deleted files that somebody still refers to, and so may yet be asked for. */
     private final Set<MapOutput> deleted = Collections.newSetFromMap(new WeakHashMap<>());
@@ -113,7 +113,13 @@ public final class Inventory {
 
     /** Its tenant pays for a repeat too, but no less is left for it: a self-join reads each block twice. */
     public void served(LocalOutput output, long bytes, boolean isRepeat) {
-        output.shuffle.unreportedSentBytes += output.shuffle.remainingBytes > 0 ? bytes : 0;
+        LocalShuffle shuffle = output.shuffle;
+        if (shuffle.remainingBytes > 0) {
+            shuffle.unreportedSentBytes += bytes;
+            if (reporting && shuffle.unreportedSentBytes > stepBytes(shuffle)) {
+                shrunk.add(shuffle);
+            }
+        }
         if (!isRepeat) {
             noLongerDue(output, bytes);
         }
@@ -155,12 +161,15 @@ public final class Inventory {
         output.remainingBytes -= bytes;
         shuffle.addRemaining(output.disk, -bytes);
         addRemaining(output.disk, -bytes);
-        long stepBytes = Math.min(reportStepMaxBytes, shuffle.reportedBytes / REPORT_STEP_DIVISOR);
         if (shuffle.reportedBytes > 0 && shuffle.remainingBytes == 0) {
             changed(shuffle);
-        } else if (shuffle.reportedBytes - shuffle.remainingBytes > stepBytes) {
+        } else if (shuffle.reportedBytes - shuffle.remainingBytes > stepBytes(shuffle)) {
             shrunk.add(shuffle);
         }
+    }
+
+    private long stepBytes(LocalShuffle shuffle) {
+        return Math.min(reportStepMaxBytes, shuffle.reportedBytes / REPORT_STEP_DIVISOR);
     }
 
     /** A new leader has heard none of it. */
