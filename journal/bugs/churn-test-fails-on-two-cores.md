@@ -34,6 +34,6 @@ In 18 of those last runs we sampled the least that any lease had left. It was 0 
 
 **Fix.** The test is now `ChurnIT`, in a JVM of its own with ZGC, a soft limit and both compilers. With under four cores it plays one churn first, to compile the code. `./test` runs `timed` tests last and alone on any machine. The load and the assertions are as before.
 
-**Cost.** With under four cores it takes 35 s longer, and does not check a cold JVM.
+**Cost.** With under four cores it takes 35 s longer, and only its `long` form checks a cold JVM.
 
 **Test.** `ChurnIT` on two cores. It still needs them to itself.

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SavedTimeTest {
     private static final long MB = 1_000_000;
@@ -67,6 +68,16 @@ class SavedTimeTest {
         passTenSeconds(1400 * MB, 1, 0);
 
         assertThat(saved.seconds() > 0).isEqualTo(saves);
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells whether such a disk seeks", withExceptions = AssertionError.class)
+    void aBusyDiskThatNoDeviceCountsSavesAsMuch() {
+        saved.readInOneRun(151 * MB, 151 * MB);
+        saved.endPeriod(
+                new Devices.Reading(Map.of(), List.of("/tank"), MB), 10_000_000_000L, nowNanos + 10_000_000_000L);
+
+        assertThat(saved.seconds()).isBetween(0.99, 1.0);
     }
 
     @Test

@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
@@ -30,21 +29,18 @@ class ChurnIT {
     private static final int FIRST_HOSTS = 10;
     private static final int NEW_HOSTS = 100;
 
-    /** Compiling for 113 nodes takes a whole core for as long as a churn lasts, and a small machine has none to spare. */
-    @BeforeAll
-    static void compileFirstOnFewCores(@TempDir(factory = InMemory.class) Path logs) throws Exception {
-        if (Runtime.getRuntime().availableProcessors() < 4) {
-            churn(logs, host -> {});
-        }
-    }
-
     @Test
     void aHundredHostsJoinAndAThirdOfThemVanishAndNoOtherLosesItsLease(@TempDir(factory = InMemory.class) Path logs)
             throws Exception {
+        // Compiling for 113 nodes takes a whole core for as long as a churn lasts, and a small machine has none to
+        // spare.
+        if (Runtime.getRuntime().availableProcessors() < 4) {
+            churn(Files.createDirectory(logs.resolve("first")), host -> {});
+        }
         churn(logs, ChurnIT::assertNeverLapsed);
     }
 
-    /** Nothing else may write much to that disk meanwhile. */
+    /** Nothing else may write much to that disk meanwhile. Run alone, it checks a cold JVM on any machine. */
     @Test
     @Tag("long")
     void soItIsWhenEveryCommitWaitsForARealDisk(@TempDir Path logs) throws Exception {

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Compares what each new leader knows, before any agent has spoken to it, with what earlier leaders acknowledged. */
 record DurabilityCheck(Recording recording, Transfers transfers, long skewUs, VerdictBuilder findings) {
@@ -95,11 +94,10 @@ record DurabilityCheck(Recording recording, Transfers transfers, long skewUs, Ve
                 switch (cause) {
                     case "agent_restarted" -> restartedBefore(source, cancellation.atUs() + skewUs);
                     case "agent_silent" ->
-                        proposalsOf("agent_silent", source, cancellation)
-                                        .anyMatch(proposal -> wasSilent(source, proposal))
-                                || proposalsOf("agent_gone", source, cancellation)
-                                        .findAny()
-                                        .isPresent();
+                        recording.all("agent_silent").stream()
+                                .filter(proposal -> Source.ofBook(proposal).equals(source))
+                                .anyMatch(proposal ->
+                                        proposal.atUs() <= cancellation.atUs() + skewUs && wasSilent(source, proposal));
                     default -> false;
                 };
         if (!justified) {
@@ -109,12 +107,6 @@ record DurabilityCheck(Recording recording, Transfers transfers, long skewUs, Ve
                     "the transfers of %s were cancelled as %s, which the history does not bear out"
                             .formatted(source.agent(), cause));
         }
-    }
-
-    private Stream<HistoryEvent> proposalsOf(String name, Source source, HistoryEvent cancellation) {
-        return recording.all(name).stream()
-                .filter(proposal ->
-                        Source.ofBook(proposal).equals(source) && proposal.atUs() <= cancellation.atUs() + skewUs);
     }
 
     private boolean restartedBefore(Source source, long atUs) {

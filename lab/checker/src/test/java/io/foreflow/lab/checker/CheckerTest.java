@@ -347,6 +347,16 @@ class CheckerTest {
                 .isTrue();
     }
 
+    /** No host of the lab's ever takes another name. */
+    @Test
+    void aLeadersWordThatAHostHasGoneJustifiesNone() throws IOException {
+        String gone = """
+                5000 controller1 agent_gone 'term':2,'host':0,'incarnation':6
+                5000 controller1 cancelled 'cause':'agent_silent','book':{'host':0,'incarnation':6,'sequences':[]}
+                """;
+        assertThat(judge(CLEAN + gone).breaks(Promise.DURABILITY)).isTrue();
+    }
+
     @Test
     void predictionsAreMeasuredBeyondEachTasksFirstRequests() throws IOException {
         String fetches = """

@@ -125,10 +125,11 @@ class SwampedDiskTest {
         assertThat(pulls).allMatch(Pull::isReleased);
     }
 
-    @Test
-    void blocksBehindOneThatAReaderDoesNotTakeMakeNoDiskSeemHung() {
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void blocksBehindOneThatAReaderDoesNotTakeMakeNoDiskSeemHung(boolean holdsBackOnlyFirst) {
         Reader stopped = host.new Reader(0);
-        stopped.holdsBackOnlyFirst = true;
+        stopped.holdsBackOnlyFirst = holdsBackOnlyFirst;
         stopped.ask(host.write(1, 1, 1, at -> 100_000), 0);
         host.run(1);
         host.memoryBytes = 0;
