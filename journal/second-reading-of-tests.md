@@ -282,3 +282,43 @@ Those with real times, sockets or processes ran two to four times each, on two c
 
 - `HookedMarksTest` listened for datagrams on a port that the kernel had chosen for TCP. Each earlier test leaves a datagram socket open in the same range.
 - In `MissingFilesIT`, one lapse could put a late look-up's connection on the thread that a hung fetch had stopped.
+
+## After charging tenants for what was sent, and sparing unwritten files
+
+A sixth model that wrote none of the changes read the diff of tests and of the checker from 5c6ac8ad to 042702b7. Nobody else has read its own changes.
+
+### Eased, and made strict again
+
+| Test | What had come to pass | Now |
+|---|---|---|
+| The checker's `DurabilityCheck` | It accepted any cancellation if the leader said that the host had gone, and looked for no evidence | It is as before, since no host of the lab's is renamed. `CheckerTest.aLeadersWordThatAHostHasGoneJustifiesNone` failed with the eased check |
+| `SavedTimeTest`, a busy disk that no device counts | It passed at 5c6ac8ad, became an expected failure, and was then replaced by a test that the gap is reported | It has both, and the first is still expected to fail |
+| `ChurnIT` on a real disk | With under four cores, an unchecked churn came before this test too | It starts cold on any machine. This `long` form was not run for this reading |
+
+### Weaker
+
+| Test | What it no longer shows |
+|---|---|
+| `ChurnIT`, the form that CI runs | That a cold JVM keeps every lease on under four cores. That passed 7 times in 12, so it cannot be an expected failure. From four cores it starts cold. The new soft limit on the heap is fair, since a controller ships with one. The load and the assertions stand |
+| `HadoopIT`, a held reply that trickles | That it keeps its limit on a crowded machine. It is now `timed`, and the cause of its one failure is not known |
+| `TenantsTest`, deleted files | That the planner limits one round's charge. It now believes agents, and `DemandTest` shows that they report no deleted byte as sent |
+
+`AlertsIT` has not changed since the last reading, and is as weak as it says.
+
+### As strict, or stricter
+
+| Tests | Change |
+|---|---|
+| `MissingFilesIT`, a late look-up | The directory now moves before the request. The look-up's thread is stuck either way, so the hook takes the same path. The assertions are the same, and a hold is confirmed more carefully |
+| `RunningHost` | It again calls all of a slow reader's blocks held back. The one test that kept the other way now runs both ways |
+| The rest of `TenantsTest` | Moved from `OrderTest`, with the same figures |
+| `WhereaboutsTest`, `RelayTest`, `LongLivedTest` | An expected failure each now passes. The first follows a new signature through the same story. The second keeps its 2.5 s, and is `timed` |
+| `TimesOfNightTest`, a query that is no stand-in | The query now still runs, so its shortness cannot decide. A new test has the short one |
+| `SavingsTest`, `DoctorTest`, `JoiningAgainIT`, `EarlierKeysTest`, `LostRosterTest`, `RosterRulesTest`, `ControllerTest`, `GoneBackIT`, `LargeRestoreIT`, `StormBalanceTest`, `TiersTest`, `DiskScansTest`, `DataNodeTest` | New wording, shared helpers or further cases |
+
+### New tests on a crowded machine
+
+The new cases of `LostRosterTest`, `EarlierKeysTest`, `RelayTest`, `JoiningAgainIT` and `MissingFilesIT` ran five times each on four shared cores.
+All but the `timed` one and the new rows of names also ran once or twice on two cores beside six busy loops.
+`FailedWritesTest` ran 24 times, and in 12 of them another process kept syncing its file system. None failed, and `.ci/skips.py` accepted their skips.
+Every run was as root. The new `long` tests were only read.
