@@ -6,8 +6,10 @@
 
 **Cause.** The next process announces them under its new number. Only a join under the old number, or 120 s of silence, ended the old ones. A move to another rack had the same gap.
 
-**Fix.** The leader gives a host up at its next check, within a second, if the host has no session and one of these holds. Its agent said in its farewell that it was renamed. The roster lets no key speak as it. Or another host has joined from the same boot and `state`, and has proved that it holds the first one's key. The last covers an agent that was killed, and spares an image's original.
+**Fix.** The leader gives a host up at its next check, within a second, if the host has no session and one of these holds. Its agent said in its farewell that it was renamed. The roster lets no key speak as it.
+
+**Still open.** If the agent was killed and came back under another name, its transfers count twice for 120 s. The leader once also gave a host up when another had joined from the same boot and `state` with its key. That [cancelled a living host's transfers](memory-clone-cancels-original.md), and was undone.
 
 **Cost.** A farewell stores one more field, `Machine.renamed`.
 
-**Test.** `RenumberedHostTest`.
+**Test.** `RenumberedHostTest`, in which the killed agent is expected to fail.

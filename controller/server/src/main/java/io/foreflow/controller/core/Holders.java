@@ -32,7 +32,6 @@ final class Holders {
     /** Those of this term, which the ledger may not have yet. */
     private final Map<Integer, Join> admitted = new HashMap<>();
 
-    private final Map<Long, Integer> lastHostsByHome = new HashMap<>();
     private final Map<Integer, Long> loggedIncarnations = new HashMap<>();
 
     /** It goes by sessions alone, since the copy's greetings are no sign of the holder's life. */
@@ -64,7 +63,6 @@ final class Holders {
                                         holder.getMachine().getAddress()));
         if (objection.isEmpty()) {
             admitted.put(host, join);
-            lastHostsByHome.put(join.getMachine().getHome(), host);
             absence.heard(host);
         } else if (!Objects.equals(loggedIncarnations.put(host, join.getIncarnation()), join.getIncarnation())) {
             LOG.warn("Two agents speak for one host: {}", objection.get());
@@ -87,21 +85,18 @@ final class Holders {
     }
 
     /**
-     * Whether the host's holder is known to have left it: it has said so, no key may speak as the host, or its machine has joined
-     * under another name. Its transfers would count twice, since the machine announces them under its next number.
+     * Whether the host's holder is known to have left it: it has said so, or no key may speak as the host. Its transfers would count
+     * twice, since the machine announces them under its next number. Another host with its home and key proves nothing, since a clone
+     * of its memory has both.
      */
     boolean isAbandoned(int host) {
-        if (hasSession.test(host)) {
-            return false;
-        }
-        Machine held = holderOf(host).map(Join::getMachine).orElse(Machine.getDefaultInstance());
-        return held.getRenamed()
-                || listed(host).filter(entry -> entry.getKeyDigest().isEmpty()).isPresent()
-                || Optional.ofNullable(lastHostsByHome.get(held.getHome()))
-                        .filter(last -> last != host)
-                        .flatMap(this::listed)
-                        .filter(next -> next.getOtherKeyDigestsList().contains(held.getKeyDigest()))
-                        .isPresent();
+        return !hasSession.test(host)
+                && (holderOf(host)
+                                .filter(holder -> holder.getMachine().getRenamed())
+                                .isPresent()
+                        || listed(host)
+                                .filter(entry -> entry.getKeyDigest().isEmpty())
+                                .isPresent());
     }
 
     private Optional<Join> holderOf(int host) {
