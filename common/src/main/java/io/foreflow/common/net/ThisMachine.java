@@ -65,16 +65,11 @@ public final class ThisMachine {
         Optional.ofNullable(new Address(name, 0).resolve().getAddress())
                 .filter(Network::isOwn)
                 .ifPresent(own::add);
-        own.addAll(sourcesTowards(peers));
+        peers.forEach(peer -> sourceTowards(peer).ifPresent(own::add));
         return own.stream()
                 .min(Comparator.comparing(InetAddress::isLoopbackAddress))
                 .orElseThrow(() -> new IOException("there is no route to any of " + peers))
                 .getHostAddress();
-    }
-
-    /** The addresses from which it reaches those of the peers that it has a route to. It may block. */
-    public static List<InetAddress> sourcesTowards(List<Address> peers) {
-        return peers.stream().flatMap(peer -> sourceTowards(peer).stream()).toList();
     }
 
     /** Connecting a datagram socket sends nothing. */

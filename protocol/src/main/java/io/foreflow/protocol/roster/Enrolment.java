@@ -7,7 +7,6 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.Chores;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
@@ -102,8 +101,7 @@ public final class Enrolment {
         this.presentFiles = presentFiles;
         this.anew = () -> new Enrolment(settings, presentFiles, controllers, racks);
         this.settings = settings;
-        this.whereabouts = new Whereabouts(
-                settings, controllers, racks, Whereabouts.Addresses.OF_THIS_MACHINE, ThisMachine::sourcesTowards);
+        this.whereabouts = new Whereabouts(settings, controllers, racks, Whereabouts.Addresses.OF_THIS_MACHINE);
         this.files = presentFiles.get();
         this.saved = files.load();
         this.newest = saved;
@@ -164,11 +162,12 @@ public final class Enrolment {
             if (hasFirstKey) {
                 joinedAs = Optional.of(own);
             }
-            looking.send();
             try {
                 ask(own, guide.getAsInt() < 0);
+                looking.send();
                 isTaken = hasFirstKey;
-                boolean hasMoved = confirmedPlace()
+                boolean hasMoved = whereabouts
+                        .confirmed()
                         .filter(place -> !place.address().equals(addressAtStart))
                         .isPresent();
                 renamedQuestions = isRenamed() ? renamedQuestions + 1 : 0;
@@ -180,11 +179,15 @@ public final class Enrolment {
                 }
                 keepUp(own, changed, restart);
             } catch (RosterClient.RefusedException e) {
+                looking.send();
                 if (hasFirstKey) {
                     isTaken = false;
                 }
                 restartIfRenamed(restart);
                 listen(own);
+                throw e;
+            } catch (IOException e) {
+                whereabouts.noteOutage();
                 throw e;
             } finally {
                 saving.send();
@@ -221,7 +224,7 @@ public final class Enrolment {
     private void ask(Certificates own, boolean unguided) throws IOException {
         String unread = replaced.equals(Optional.of(own.own())) ? newest.certificate() : "";
         Certificates shown = unread.isEmpty() ? own : renewed(own, unread);
-        Optional<Place> found = confirmedPlace();
+        Optional<Place> found = whereabouts.confirmed();
         Member listed = client.roster().numberedBy(shown.own()).orElse(Member.getDefaultInstance());
         Claim.Builder claim = claim(found.orElse(new Place(listed.getAddress(), listed.getRackName())));
         claim.addAllOtherKeys(otherKeys.prove(files.name(), listed.getOtherKeyDigestsList(), client.roster()));
@@ -231,10 +234,6 @@ public final class Enrolment {
         replaced = Optional.of(own.own());
         newest = new Copy(client.roster(), client.term(), client.seal(), takesIt ? given : unread);
         rivalry = client.rivalry();
-    }
-
-    private Optional<Place> confirmedPlace() {
-        return client.answeredAt().flatMap(whereabouts::confirmedBy);
     }
 
     /** A host whose claim is refused may still read the roster. */

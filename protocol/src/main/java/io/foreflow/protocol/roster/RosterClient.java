@@ -17,7 +17,6 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
@@ -58,7 +57,7 @@ public final class RosterClient implements AutoCloseable {
     private ByteString seal;
     private Duration period = Duration.ofSeconds(1);
     private int controller;
-    private Optional<InetAddress> answeredAt = Optional.empty();
+    private boolean hasBeenAnswered;
     private String rivalry = "";
     private volatile Optional<Line> line = Optional.empty();
     private volatile int leader = -1;
@@ -108,12 +107,7 @@ public final class RosterClient implements AutoCloseable {
 
     /** Whether {@link #roster} is a leader's word, and no longer the copy that this began with. */
     boolean hasBeenAnswered() {
-        return answeredAt.isPresent();
-    }
-
-    /** This machine's end of the connection by which a leader last answered. */
-    Optional<InetAddress> answeredAt() {
-        return answeredAt;
+        return hasBeenAnswered;
     }
 
     /** Says which controller leads, or -1 if that is unknown, and so ends any wait for another. Safe from any thread. */
@@ -172,7 +166,6 @@ public final class RosterClient implements AutoCloseable {
             close();
             dial(as);
         }
-        InetAddress own = line.orElseThrow().bare.getLocalAddress();
         RosterAnswer answer = exchangeOfferingCopy(
                 question.clone().setVersion(roster.version()).clearWitness());
         boolean differs = answer.getChecksum() != checksum;
@@ -193,7 +186,7 @@ public final class RosterClient implements AutoCloseable {
         roster = next;
         checksum = answer.getChecksum();
         seal = answer.getSeal();
-        answeredAt = Optional.of(own);
+        hasBeenAnswered = true;
         rivalry = answer.getRivalry();
         term = answer.getTerm();
         period = Duration.ofMillis(answer.getPeriodMillis());

@@ -12,11 +12,15 @@ import java.net.NetworkInterface;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Finds a host's address and rack, and never takes a failed look for the answer. It blocks, and one thread at a time uses it. */
+/**
+ * Finds a host's address and rack, and never takes a failed look for the answer. While its own address is away, a host finds that of
+ * any other card with a route, so one that has joined must look only just after a leader has answered. A look blocks, and one thread
+ * at a time makes it.
+ */
 final class Whereabouts {
     /** A site's script may be dear, and may rightly have no rack for this host. */
     private static final int LOOKS_PER_RACK_MAX = 128;
@@ -24,10 +28,10 @@ final class Whereabouts {
     record Place(String address, String rack) {}
 
     /**
-     * @param sources the addresses from which the host then reached the controllers
-     * @param isSteady whether the look before found the same place
+     * @param outages how many there had been when it began
+     * @param isSteady whether the look before found the same place, with no outage between them
      */
-    private record Look(Place place, List<InetAddress> sources, boolean isSteady) {}
+    private record Look(Place place, int outages, boolean isSteady) {}
 
     /** Lists a machine's addresses. */
     interface Addresses {
@@ -40,8 +44,12 @@ final class Whereabouts {
     private final List<Address> controllers;
     private final BiFunction<String, String, Optional<String>> racks;
     private final Addresses own;
-    private final Function<List<Address>, List<InetAddress>> sources;
+    private final AtomicInteger outages = new AtomicInteger();
     private volatile Optional<Look> last = Optional.empty();
+
+    /** The last address that was both found and listed. */
+    private Optional<String> held = Optional.empty();
+
     private boolean hasFoundRack;
     private int looks;
 
@@ -49,37 +57,40 @@ final class Whereabouts {
             JoinSettings settings,
             List<Address> controllers,
             BiFunction<String, String, Optional<String>> racks,
-            Addresses own,
-            Function<List<Address>, List<InetAddress>> sources) {
-        this.sources = sources;
+            Addresses own) {
         this.own = own;
         this.settings = settings;
         this.controllers = controllers;
         this.racks = racks;
     }
 
-    /**
-     * The last place, if it was found twice running, and while the host had the route by which a leader has answered. While its own
-     * address is away, a host finds that of any other card with a route. Safe from any thread, and it never waits.
-     *
-     * @param answeredAt the host's end of that connection
-     */
-    Optional<Place> confirmedBy(InetAddress answeredAt) {
-        return last.filter(
-                        look -> look.isSteady && (settings.address().isPresent() || look.sources.contains(answeredAt)))
+    /** The last place, if it was found twice running since the last outage. Safe from any thread, and it never waits. */
+    Optional<Place> confirmed() {
+        return last.filter(look -> look.isSteady && look.outages == outages.get())
                 .map(Look::place);
+    }
+
+    /** No leader has answered a question, so a look that was slow may have ended without the host's address. Safe from any thread. */
+    void noteOutage() {
+        outages.incrementAndGet();
     }
 
     /** For a host that has yet to join, and may have been renamed. */
     Place lookAfresh(String name, Roster known) throws IOException {
         last = Optional.empty();
+        held = Optional.empty();
         return look(name, known);
     }
 
     Place look(String name, Roster known) throws IOException {
-        List<InetAddress> routed = settings.address().isPresent() ? List.of() : sources.apply(controllers);
+        int before = outages.get();
         Place place = find(name, known);
-        last = Optional.of(new Look(place, routed, last.map(Look::place).equals(Optional.of(place))));
+        boolean isSteady = last.filter(look -> look.place.equals(place) && look.outages == before)
+                .isPresent();
+        last = Optional.of(new Look(place, before, isSteady));
+        if (findListed(name, known).map(Place::address).equals(Optional.of(place.address))) {
+            held = Optional.of(place.address);
+        }
         return place;
     }
 
@@ -109,12 +120,11 @@ final class Whereabouts {
     }
 
     private String findAddress(String name, Roster known) throws IOException {
-        Optional<Address> held = last.map(look -> new Address(look.place.address, 0))
-                .filter(earlier ->
-                        !earlier.isLoopback() && Network.isOwn(earlier.resolve().getAddress()));
-        if (held.isPresent() && new Address(name, 0).resolve().isUnresolved()) {
+        if (held.isPresent()
+                && hasOuter(new Address(held.get(), 0))
+                && new Address(name, 0).resolve().isUnresolved()) {
             // The name server may only be away.
-            return held.get().host();
+            return held.get();
         }
         String found = ThisMachine.addressOf(name, controllers);
         if (!new Address(found, 0).isLoopback() || controllers.stream().allMatch(Whereabouts::isWrittenAsLoopback)) {
@@ -139,6 +149,11 @@ final class Whereabouts {
         return findOuterAddress()
                 .or(() -> findListed(name, known).map(Place::address))
                 .orElse(facing);
+    }
+
+    private boolean hasOuter(Address address) throws IOException {
+        return !address.isLoopback()
+                && own.list().anyMatch(its -> its.equals(address.resolve().getAddress()));
     }
 
     private static boolean isWrittenAsLoopback(Address controller) {

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** 127.1 stands for a machine's name that its own /etc/hosts maps to loopback. */
 class WhereaboutsTest {
+    private static final String UNRESOLVED = "[fe80::1%absent]";
+
     private Optional<String> rack = Optional.empty();
     private List<String> addresses = List.of("127.0.0.1", "192.0.2.1");
 
@@ -31,7 +33,7 @@ class WhereaboutsTest {
     @Test
     void aHostWithNoRouteToItsControllersGuessesNoAddress() {
         assertThatIOException()
-                .isThrownBy(() -> under("[fe80::1%absent]").look("127.1", listing("192.0.2.7")))
+                .isThrownBy(() -> under(UNRESOLVED).look("127.1", listing("192.0.2.7")))
                 .withMessageContaining("no route");
     }
 
@@ -58,41 +60,46 @@ class WhereaboutsTest {
     }
 
     @Test
-    void aPlaceThatWasFoundOnlyWhileNoLeaderAnsweredIsNeverClaimed() throws IOException {
+    void aPlaceIsClaimedOnceItHasBeenFoundTwiceRunning() throws IOException {
         Whereabouts whereabouts = under("127.1");
         whereabouts.look("127.1", Roster.EMPTY);
         whereabouts.look("127.1", Roster.EMPTY);
         addresses = List.of("192.0.2.7");
-        InetAddress answeredAt = resolve("192.0.2.7");
-        assertThat(whereabouts.confirmedBy(answeredAt)).isEmpty();
 
         whereabouts.look("127.1", Roster.EMPTY);
-        assertThat(whereabouts.confirmedBy(answeredAt)).isEmpty();
+        assertThat(whereabouts.confirmed()).isEmpty();
 
         whereabouts.look("127.1", Roster.EMPTY);
-        assertThat(whereabouts.confirmedBy(answeredAt)).map(Place::address).contains("192.0.2.7");
+        assertThat(whereabouts.confirmed()).map(Place::address).contains("192.0.2.7");
     }
 
     @Test
-    void norIsOneThatWasFoundInTwoOutagesWithAnAnswerBetweenThem() throws IOException {
+    void looksFromBeforeAnOutageConfirmNothing() throws IOException {
         Whereabouts whereabouts = under("127.1");
         whereabouts.look("127.1", listing("192.0.2.7"));
-        InetAddress answeredAt = resolve("192.0.2.7");
         whereabouts.look("127.1", listing("192.0.2.7"));
 
-        assertThat(whereabouts.confirmedBy(answeredAt)).isEmpty();
+        whereabouts.noteOutage();
+        assertThat(whereabouts.confirmed()).isEmpty();
+
+        whereabouts.look("127.1", listing("192.0.2.7"));
+        assertThat(whereabouts.confirmed()).isEmpty();
+
+        whereabouts.look("127.1", listing("192.0.2.7"));
+        assertThat(whereabouts.confirmed()).map(Place::address).contains("192.0.2.1");
     }
 
     @Test
-    void aHostThatReachesItsControllersByAnotherCardClaimsItsOwnAddress() throws IOException {
+    void aHostWhoseNameDoesNotResolveKeepsOnlyItsListedAddress() throws IOException {
         Whereabouts whereabouts = under("127.1");
-        addresses = List.of("192.0.2.1", "198.51.100.1");
-        whereabouts.look("127.1", Roster.EMPTY);
-        whereabouts.look("127.1", Roster.EMPTY);
+        Roster known = listing(UNRESOLVED, "192.0.2.1");
+        whereabouts.look(UNRESOLVED, known);
+        addresses = List.of("198.51.100.1");
+        assertThat(whereabouts.look(UNRESOLVED, known).address()).isEqualTo("198.51.100.1");
 
-        assertThat(whereabouts.confirmedBy(resolve("198.51.100.1")))
-                .map(Place::address)
-                .contains("192.0.2.1");
+        addresses = List.of("198.51.100.1", "192.0.2.1");
+
+        assertThat(whereabouts.look(UNRESOLVED, known).address()).isEqualTo("192.0.2.1");
     }
 
     private static InetAddress resolve(String address) {
@@ -100,8 +107,12 @@ class WhereaboutsTest {
     }
 
     private static Roster listing(String address) {
+        return listing("127.1", address);
+    }
+
+    private static Roster listing(String name, String address) {
         Member member = Member.newBuilder()
-                .setName("127.1")
+                .setName(name)
                 .setAddress(address)
                 .setRackName("/rack1")
                 .build();
@@ -113,7 +124,6 @@ class WhereaboutsTest {
                 SettingsFile.parse("{token: token.pem}", JoinSettings.class),
                 List.of(new Address(controller, 7600)),
                 (name, address) -> rack,
-                () -> addresses.stream().map(WhereaboutsTest::resolve),
-                controllers -> List.of(resolve(addresses.get(addresses.size() - 1))));
+                () -> addresses.stream().map(WhereaboutsTest::resolve));
     }
 }

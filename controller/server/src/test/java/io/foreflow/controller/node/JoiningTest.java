@@ -11,6 +11,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.tls.Certificates;
@@ -25,6 +26,8 @@ import io.foreflow.protocol.roster.RosterWatch;
 import io.foreflow.wire.roster.Order;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -33,6 +36,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -90,6 +94,33 @@ class JoiningTest {
                     again.follow(Network.of(Optional.of(files.tls())), () -> -1, next -> {}, () -> {})) {
                 patiently().ignoreException(BadInputException.class).until(files::topology, joined::equals);
                 assertThat(watch.refusal()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aHostDoesNotLookForItsPlaceWhileNoLeaderAnswers() throws Exception {
+        try (JoinedCluster cluster = new JoinedCluster(1).start("");
+                ServerSocket mute = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"))) {
+            Host host = cluster.join("a");
+            host.vanish();
+            AtomicBoolean hasLooked = new AtomicBoolean();
+            Enrolment again = new Enrolment(
+                    SettingsFile.parse("{token: absent.pem, address: 127.1.0.1}", JoinSettings.class),
+                    () -> host.files,
+                    List.of(new Address("127.0.0.1", mute.getLocalPort())),
+                    (name, address) -> {
+                        hasLooked.set(true);
+                        return Optional.empty();
+                    });
+            again.join(() -> {});
+
+            try (RosterWatch unused =
+                    again.follow(Network.of(Optional.of(host.files.tls())), () -> -1, next -> {}, () -> {})) {
+                for (int question = 0; question < 3; question++) {
+                    mute.accept().close();
+                }
+                assertThat(hasLooked).isFalse();
             }
         }
     }
