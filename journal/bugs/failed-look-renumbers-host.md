@@ -12,7 +12,7 @@ Models that tested this fix showed the same on hosts with a second card. Looks w
 | Rule | What broke it |
 |---|---|
 | Found both before and after a leader's answer | The address was lost six times, 2.5 s apart |
-| Found twice running, with the route of the last answer | One outage of 30 s, where the controllers are reached by a card that keeps its address |
+| Found twice running, with the route of the last answer | One outage of 30 s, where the controllers are reached by a card that keeps its address, or by loopback. It also hid a true move while the old address stayed |
 | With no answer for its name, a host keeps the last address that it found | That was the second card's, found in the outage |
 
 So a host looks only just after a leader has answered. It claims a place that two looks running have found, with no failed question since the first began. If its name does not resolve, it keeps only an address at which it is listed.

@@ -8,7 +8,7 @@
 
 **Fix.** The leader gives a host up at its next check, within a second, if the host has no session and one of these holds. Its agent said in its farewell that it was renamed. The roster lets no key speak as it.
 
-**Still open.** If the agent was killed and came back under another name, its transfers count twice for 120 s. The leader once also gave a host up when another had joined from the same boot and `state` with its key. That [cancelled a living host's transfers](memory-clone-cancels-original.md), and was undone.
+**Still open.** If the agent was killed and came back under another name, its transfers count twice for 120 s. They stay as long if it stopped before the rename, as for a reboot, or is of 0.3.0. The leader once also gave a host up when another had joined from the same boot and `state` with its key. That [cancelled a living host's transfers](memory-clone-cancels-original.md), and was undone.
 
 **Cost.** A farewell stores one more field, `Machine.renamed`.
 
