@@ -285,7 +285,7 @@ Those with real times, sockets or processes ran two to four times each, on two c
 
 ## After charging tenants for what was sent, and sparing unwritten files
 
-A sixth model that wrote none of the changes read the diff of tests and of the checker from 5c6ac8ad to 042702b7. Nobody else has read its own changes.
+A sixth model that wrote none of the changes read the diff of tests and of the checker from 5c6ac8ad to 9955e08e. Nobody else has read its own changes.
 
 ### Eased, and made strict again
 
@@ -322,3 +322,6 @@ The new cases of `LostRosterTest`, `EarlierKeysTest`, `RelayTest`, `JoiningAgain
 All but the `timed` one and the new rows of names also ran once or twice on two cores beside six busy loops.
 `FailedWritesTest` ran 24 times, and in 12 of them another process kept syncing its file system. None failed, and `.ci/skips.py` accepted their skips.
 Every run was as root. The new `long` tests were only read.
+
+Reading found one hazard, which is mended. In `MissingFilesIT.heldFetchesWaitOnlyOnceForADirectoryThatStaysAway`, a lapse during the second hold let the first fetch go, and only the second was asked for again.
+With one lapse put there it failed, and now passes. It still fails without the product's fix.

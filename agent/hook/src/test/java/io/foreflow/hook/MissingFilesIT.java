@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -281,8 +283,13 @@ class MissingFilesIT extends OnHost {
         Shuffle shuffle = host.start(Line.SPARK_4, settings).shuffle(0, 1, 1, 1000);
         MockAgent agent = host.agent();
         Reducer reducer = host.reducer();
-        Fetch releasedLast = held(agent, () -> shuffle.fetch(reducer, 0));
-        Fetch releasedFirst = held(agent, () -> shuffle.fetch(reducer, 0));
+        // A lapse lets both go, so both are asked for again.
+        Deque<Fetch> earlier = new ArrayDeque<>();
+        Fetch releasedFirst = held(agent, () -> {
+            earlier.add(asked(agent, () -> shuffle.fetch(reducer, 0)));
+            return asked(agent, () -> shuffle.fetch(reducer, 0));
+        });
+        Fetch releasedLast = earlier.getLast();
         Path directory = shuffle.file(0, "data").getParent();
         Path away = Files.move(directory, home.resolve("away"));
         releaseLatest(agent);
