@@ -285,7 +285,7 @@ Those with real times, sockets or processes ran two to four times each, on two c
 
 ## After charging tenants for what was sent, and sparing unwritten files
 
-A sixth model that wrote none of the changes read the diff of tests and of the checker from 5c6ac8ad to 9955e08e. Nobody else has read its own changes.
+A sixth model that wrote none of the changes read the diff of tests and of the checker from 5c6ac8ad to 0ff8ed9c. Nobody else has read its own changes.
 
 ### Eased, and made strict again
 
@@ -302,6 +302,7 @@ A sixth model that wrote none of the changes read the diff of tests and of the c
 | `ChurnIT`, the form that CI runs | That a cold JVM keeps every lease on under four cores. That passed 7 times in 12, so it cannot be an expected failure. From four cores it starts cold. The new soft limit on the heap is fair, since a controller ships with one. The load and the assertions stand |
 | `HadoopIT`, a held reply that trickles | That it keeps its limit on a crowded machine. It is now `timed`, and the cause of its one failure is not known |
 | `TenantsTest`, deleted files | That the planner limits one round's charge. It now believes agents, and `DemandTest` shows that they report no deleted byte as sent |
+| `RenumberedHostTest`, a killed agent | That its transfers end once its machine has joined under another name. That fix was undone, and the test is an expected failure with the same limit |
 
 `AlertsIT` has not changed since the last reading, and is as weak as it says.
 
@@ -312,7 +313,8 @@ A sixth model that wrote none of the changes read the diff of tests and of the c
 | `MissingFilesIT`, a late look-up | The directory now moves before the request. The look-up's thread is stuck either way, so the hook takes the same path. The assertions are the same, and a hold is confirmed more carefully |
 | `RunningHost` | It again calls all of a slow reader's blocks held back. The one test that kept the other way now runs both ways |
 | The rest of `TenantsTest` | Moved from `OrderTest`, with the same figures |
-| `WhereaboutsTest`, `RelayTest`, `LongLivedTest` | An expected failure each now passes. The first follows a new signature through the same story. The second keeps its 2.5 s, and is `timed` |
+| `WhereaboutsTest` | A host no longer looks during an outage, which `JoiningTest` shows. Two looks with an outage between them still confirm nothing. The test of reaching controllers by another card went with the rule that it guarded |
+| `RelayTest`, `LongLivedTest` | An expected failure each now passes. The first keeps its 2.5 s, and is `timed` |
 | `TimesOfNightTest`, a query that is no stand-in | The query now still runs, so its shortness cannot decide. A new test has the short one |
 | `SavingsTest`, `DoctorTest`, `JoiningAgainIT`, `EarlierKeysTest`, `LostRosterTest`, `RosterRulesTest`, `ControllerTest`, `GoneBackIT`, `LargeRestoreIT`, `StormBalanceTest`, `TiersTest`, `DiskScansTest`, `DataNodeTest` | New wording, shared helpers or further cases |
 
