@@ -332,10 +332,8 @@ public final class Fetches {
         boolean wasMiss = read.isMiss();
         read.stage = stage;
         if (wasMiss && !read.isMiss()) {
-            gates.of(read.output.disk).queue.misses.remove(read);
-
+            gates.of(read.output.disk).queue.removeMiss(read);
         } else if (!wasMiss && read.isMiss()) {
-
             gates.of(read.output.disk).queue.addMiss(read);
         }
         if (stage == Read.Stage.WAITING) {

@@ -36,7 +36,6 @@ public final class Backlog {
     private final Cost cost;
     private final Long2ObjectSortedMap<Work> bySecond = new Long2ObjectAVLTreeMap<>();
     private final Work all = new Work();
-    private final Work gone = new Work();
 
     Backlog(Cost cost) {
         this.cost = cost;
@@ -51,7 +50,6 @@ public final class Backlog {
 
     public void remove(Read read) {
         all.add(read, -1);
-        gone.add(read, 1);
         Work work = bySecond.get(secondOf(read));
         work.add(read, -1);
         reads.remove(read);
@@ -73,11 +71,6 @@ public final class Backlog {
     /** Its size, with each seek counted as so many bytes. */
     long bytes(long seekBytes) {
         return all.bytes + all.seeks * seekBytes;
-    }
-
-    /** Likewise, that of all which has left it. */
-    long goneBytes(long seekBytes) {
-        return gone.bytes + gone.seeks * seekBytes;
     }
 
     double nanos(Cost other) {

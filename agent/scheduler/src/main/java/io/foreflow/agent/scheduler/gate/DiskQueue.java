@@ -45,6 +45,7 @@ public final class DiskQueue {
     public final KeepAlives keepAlives;
 
     private final DiskProfile profile;
+    private final long seekBytes;
     private final boolean firstCome;
 
     /** This disk's part of the host's link, if every disk's queue were to drain together. */
@@ -55,11 +56,15 @@ public final class DiskQueue {
     /** What the disk had left to read for released fetches, at the last tick. */
     long flowingBytes;
 
+    /** The misses that have been released or loaded, with each seek counted as so many bytes. */
+    long servedBytes;
+
     /** How many streams the disk has begun. */
     public long turns;
 
     DiskQueue(DiskProfile profile, long seekBytes, boolean firstCome) {
         this.profile = profile;
+        this.seekBytes = seekBytes;
         this.firstCome = firstCome;
         waiting = new Backlog(this::nanosFor);
         reads = waiting.reads;
@@ -75,15 +80,19 @@ public final class DiskQueue {
         misses.add(read);
     }
 
-    public void add(Read read) {
+    /** One that has ended as a miss was cancelled, and says nothing of the disk's rate. */
+    public void removeMiss(Read read) {
+        misses.remove(read);
+        servedBytes += read.stage() == Read.Stage.ENDED ? 0 : read.sizeBytes + read.turn.seeks * seekBytes;
+    }
 
+    public void add(Read read) {
         waiting.add(read);
         place(read);
         bytes += read.sizeBytes;
     }
 
     public void remove(Read read) {
-
         waiting.remove(read);
         unplace(read);
         keepAlives.served(read);

@@ -67,7 +67,7 @@ public final class Overload {
         long queuedBytes = gate.queue.misses.bytes(seekBytes) + gate.queue.flowingBytes;
         arrears.look(
                 queuedBytes,
-                gate.queue.misses.goneBytes(seekBytes) - gate.queue.flowingBytes,
+                gate.queue.servedBytes - gate.queue.flowingBytes,
                 isAwaited && !isCrowded && !gate.hasGivenNothing(STILL_NANOS, nowNanos),
                 mostBytesPerNano(queuedBytes),
                 nowNanos);

@@ -154,6 +154,11 @@ class SwampedDiskTest {
         // A crowd's seeks take up to half as long again.
         host.run(1.5 * crowdedSeconds);
 
+        requireTurns();
+        assertThat(host.runUntil(host::areAllDone, 10 + 0.5 * crowdedSeconds)).isTrue();
+    }
+
+    private void requireTurns() {
         while (host.nowNanos < 99 * RunningHost.SECOND) {
             host.run(0.1);
             long held = pulls.stream().filter(pull -> !pull.isReleased()).count();
@@ -161,7 +166,21 @@ class SwampedDiskTest {
                     .as("blocks at the server after %d s", host.nowNanos / RunningHost.SECOND)
                     .isLessThanOrEqualTo(55);
         }
-        assertThat(host.runUntil(host::areAllDone, 10 + 0.5 * crowdedSeconds)).isTrue();
+    }
+
+    @Test
+    void soDoesOneBesideWhichAJobIsCancelled() {
+        host.memoryBytes = 0;
+        host.disks.of(0).bytesPerSecond = 20 * MB;
+        ask(85, 10, 1_840_000);
+        host.run(20);
+        MapOutput output = host.write(1, 0, 400, at -> 1_840_000);
+        Reader killed = host.new Reader(FAST);
+        IntStream.range(0, 400).forEach(at -> killed.ask(output, at));
+        host.run(5);
+        killed.close();
+
+        requireTurns();
     }
 
     @Test
