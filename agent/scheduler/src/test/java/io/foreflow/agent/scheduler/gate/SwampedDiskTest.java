@@ -154,17 +154,17 @@ class SwampedDiskTest {
         // A crowd's seeks take up to half as long again.
         host.run(1.5 * crowdedSeconds);
 
-        requireTurns();
+        requireTurns(55);
         assertThat(host.runUntil(host::areAllDone, 10 + 0.5 * crowdedSeconds)).isTrue();
     }
 
-    private void requireTurns() {
+    private void requireTurns(int atServerMax) {
         while (host.nowNanos < 99 * RunningHost.SECOND) {
             host.run(0.1);
             long held = pulls.stream().filter(pull -> !pull.isReleased()).count();
             assertThat(host.readers.stream().mapToInt(Reader::openFetches).sum() - held)
                     .as("blocks at the server after %d s", host.nowNanos / RunningHost.SECOND)
-                    .isLessThanOrEqualTo(55);
+                    .isLessThanOrEqualTo(atServerMax);
         }
     }
 
@@ -180,7 +180,17 @@ class SwampedDiskTest {
         host.run(5);
         killed.close();
 
-        requireTurns();
+        requireTurns(55);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the last 5 s of overdue work go at once", withExceptions = AssertionError.class)
+    void soDoItsLastSeconds() {
+        host.memoryBytes = 0;
+        host.disks.of(0).bytesPerSecond = 20 * MB;
+        ask(66, 10, 1_840_000);
+
+        requireTurns(20);
     }
 
     @Test
