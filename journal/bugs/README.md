@@ -501,6 +501,9 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [After a refused chunk, a stream's later chunks brought the wrong blocks](refused-chunk-shifts-later-blocks.md)
 - [A burst of requests made the hook's lease lapse](burst-lapses-the-hooks-lease.md)
 - [A later map's bytes went in place of a lost map's](later-maps-overtake-handlers-error.md)
+- [Fetches of a deleted directory failed only after 74 s](deleted-directory-holds-fetches.md)
+- [Under TLS, a short outage refused a fetch that plain Spark completed](tls-answer-opened-late.md)
+- [The agent dropped the only good copy of blocks that a disk had failed to write](drop-loses-unwritten-blocks.md)
 
 ### The disk scheduler
 
@@ -529,6 +532,15 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Blocks behind a stopped one made a healthy disk seem hung](queued-blocks-make-disk-seem-hung.md)
 - [A shuffle's second read was slower than with Foreflow off](second-read-slower-than-plain.md)
 - [A backlogged disk got all of its fetches at 59 s](backlogged-disk-dumped-at-a-minute.md)
+- [A backlogged disk's rate halved after a minute](backlogged-shuffle-taken-for-over.md)
+- [A dead agent's queue kept a shuffle braked](dead-agent-keeps-brake-on.md)
+- [A cancelled job hid a disk's backlog](killed-job-dumps-backlog.md)
+- [The last seconds of a long backlog go at once](last-seconds-of-backlog-dumped.md)
+- [Long blocks take the disk from a job with a higher priority](long-blocks-ignore-priority.md)
+- [A self-join lost its job's rule half way](self-join-escapes-job-rules.md)
+- [A simulated restart made a healthy disk seem hung](simulated-restart-misorders-blocks.md)
+- [Tenants paid for deletions, and not for fetches beside running maps](tenants-pay-for-what-is-left.md)
+- [Unwritten outputs push out what the agent keeps cached](unwritten-outputs-fill-the-cache.md)
 
 ### Finding and following fetches
 
@@ -574,6 +586,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [An interface's alias stopped a reporter](alias-stops-reporter.md)
 - [A paused server keeps its marks while the lease holds](paused-server-keeps-marks.md)
 - [One waiting thread unmarked a whole server that had the hook of 0.3.0](old-hook-unmarks-whole-server.md)
+- [A storm of one instant is levelled against what is left of the last](storm-is-levelled-against-the-last.md)
 
 ### Controllers and relays
 
@@ -608,6 +621,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Very many shuffles made every plan late](many-shuffles-make-planner-late.md)
 - [The storm benchmark's own stalls ended leases and made its tails](storm-generator-stalls.md)
 - [A deleted shuffle takes a controller past 1 GB](ended-shuffle-passes-a-gigabyte.md)
+- [An agent never dialled a controller again that had died just after its move to a relay](relay-move-ends-dialling.md)
 
 ### Joining and access
 
@@ -663,6 +677,11 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Shutting out a passing name ended a serving host](shutting-out-old-name-ends-host.md)
 - [The mode of a trial with a topology file lasted into the next cluster](topology-trial-keeps-mode.md)
 - [A host of 0.3.0 gives back no operator's shut-out](old-host-returns-no-operators-shut-out.md)
+- [A large roster was not given back](large-roster-is-not-given-back.md)
+- [A clone of a machine's memory cancelled its original's transfers](memory-clone-cancels-original.md)
+- [A much later start announced blocks that had been read](old-handover-is-announced.md)
+- [A renamed host's transfers counted twice](renamed-host-counts-twice.md)
+- [A shut-out waited for a second request](shut-out-waits-for-roster.md)
 
 ### Forecasts and reports
 
@@ -720,6 +739,19 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Another user's query was taken for a job that had failed](stranger-hides-failed-job.md)
 - [On ZFS, `night` said that nothing was saved](uncounted-disks-save-nothing.md)
 - [Two drivers with one id became three runs](twin-drivers-invent-a-run.md)
+- [`doctor` took a DataNode's hook for the shuffle service's](doctor-blames-service-for-datanode.md)
+- [`doctor` printed one warning of expiry eight times](doctor-repeats-expiry-warning.md)
+- [`explain` missed the waits of tasks whose requests were queued](explain-misses-wait-to-open.md)
+- [While a SQL server held a shuffle, the night was forecast to end now](forecast-follows-sql-server.md)
+- [A night of cached shuffles was forecast at the rate of its disks](forecast-guesses-disk-rate.md)
+- [A batch that recurs hourly had no forecast and no night](hourly-batch-is-no-batch.md)
+- [A job that recurs hourly was never at risk](hourly-job-never-at-risk.md)
+- [One odd night decided a job's forecast](one-odd-night-sets-forecast.md)
+- [`night` stated a range of time saved that need not hold the saving](saving-stated-without-evidence.md)
+- [While a KDC was paused, a running job showed as failed and no source was named](silent-kdc-names-no-source.md)
+- [A job that another stood in for lost its deadline](stand-in-drops-deadline.md)
+- [`night` compared a night that was not over](unfinished-night-is-compared.md)
+- [A job with a weekday in its name was never learnt](weekday-in-name-never-learnt.md)
 
 ### Installing and operating
 
@@ -771,3 +803,4 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`AlertsIT` stalled a disk for its server, but not for its agent](alerts-test-stalls-half-a-disk.md)
 - [`./test` failed on two cores, because leases lapsed in the churn test](churn-test-fails-on-two-cores.md)
 - [`RollingRestartIT` failed on an overloaded machine](restarts-strike-before-the-shuffle.md)
+- [`install` refused to upgrade a controller that has a topology file](topology-cluster-cannot-renew-units.md)

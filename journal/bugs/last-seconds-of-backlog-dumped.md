@@ -6,6 +6,6 @@
 
 **Cause.** `Overload.keeps` lets overdue fetches go once under 5 s of work are left, and the server's threads then wait for that disk.
 
-**Not fixed.** That rule is what [keeps holds under a minute](../holds-of-a-minute.md) where a disk's rate was misjudged. No other was tried.
+**Not fixed.** The rule assumes that even a disk that collapses is soon through so little work. No other was tried.
 
 **Test.** `SwampedDiskTest.soDoItsLastSeconds` is expected to fail.
