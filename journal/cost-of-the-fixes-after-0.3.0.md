@@ -168,6 +168,23 @@ The first commit is the earliest whose load generator does not stall. All six ru
 
 No cost shows.
 
+## The way of a fetch, with all fixes
+
+These are the two commands for small blocks and the cached job again. The host was busy, and one run of the first [failed](bugs/datapath-bench-meets-ended-thread.md).
+
+| | f8a86fc8 | 5bffad53 |
+|---|---|---|
+| 10 kB blocks with the hook, thousands a second | 115, **99**, 133 | 113, failed, 144 |
+| The plain server | 117, 127, 128 | 109, failed, 145 |
+| The agent's cores under that load | 0.62, 0.69, 0.68 | 0.73, failed, 0.77 |
+| One fetch at a time with the hook, median in ms | 0.644, 0.452, 0.481 | 0.529, failed, 0.396 |
+| The same, p99 | 3.64, 2.12, 2.22 | 2.29, failed, 1.68 |
+| The cached job in s | **11.9**, 9.0, 6.7 | **10.3**, 8.6, 7.1 |
+| An agent's processor time for it, in s | 2.1, 2.0, 1.5 | 2.4, 2.0, 1.7 |
+| The vCPUs waited for the host, in s | 27, 103, 8 | 64, 48, 2 |
+
+The agent uses about a tenth more processor time for small blocks. No other cost shows, but the runs are too noisy to rule out one of a fifth. Nothing was dropped from the cache in these runs.
+
 ## Two cores
 
     taskset -c 0,1 ./foreflow bench datapath --load small --each 2s --repeat 3

@@ -752,6 +752,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A job that another stood in for lost its deadline](stand-in-drops-deadline.md)
 - [`night` compared a night that was not over](unfinished-night-is-compared.md)
 - [A job with a weekday in its name was never learnt](weekday-in-name-never-learnt.md)
+- [`bench datapath` failed when one of the agent's threads ended](datapath-bench-meets-ended-thread.md)
 
 ### Installing and operating
 

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 final class DatapathBench {
     private static final int DISKS = 4;
     private static final int AGENT_CORES = 2;
+    private static final int TASKSET_TRIES_MAX = 5;
     private static final Rate LINK = Rate.parse("100Gbit/s");
 
     private final Sandbox sandbox;
@@ -132,7 +133,7 @@ final class DatapathBench {
                 .flatMapToInt(range -> IntStream.rangeClosed(range.getMin(), range.getMax()))
                 .toArray();
         String chosen = allowed[Math.max(0, allowed.length - cores)] + "," + allowed[allowed.length - 1];
-        Process taskset = new ProcessBuilder(
+        ProcessBuilder taskset = new ProcessBuilder(
                         "taskset",
                         "-a",
                         "-p",
@@ -140,10 +141,12 @@ final class DatapathBench {
                         chosen,
                         Long.toString(process.process().pid()))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
-        if (taskset.waitFor() != 0) {
-            throw new LabFailure("taskset could not keep the agent to cores " + chosen);
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        // It gives up at a thread that has ended since it listed them.
+        for (int tries = 1; taskset.start().waitFor() != 0; tries++) {
+            if (tries == TASKSET_TRIES_MAX) {
+                throw new LabFailure("taskset could not keep the agent to cores " + chosen);
+            }
         }
     }
 
