@@ -6,8 +6,12 @@
 
 **Cause.** [The wait for a directory that may return](../looking-up-on-arrival.md#a-deleted-directory) began anew for each answer. The agent releases a connection's next requests only as its answers leave.
 
-**Fix.** Once an answer has waited in vain, no request that its connection had made by then waits. The same fetches fail after 15.6 s.
+**Fix.** The wait counts from when the directory went, which the time of the directory above shows. The same fetches fail after 16 s.
 
-**Cost.** If another directory is away for a moment just as such a request is released, that request is refused too. Requests are still held at an idle disk during the one wait, for 5.7 s in that run.
+A first fix ended all of a connection's waits once one had been in vain. A model that tested it showed two faults. With 60 connections each waited in turn, and another application's fetches waited 91 s.
+And a second directory that was away for only 8 s had its fetches refused. Those now wait 11 s, and come.
 
-**Test.** `MissingFilesIT.heldFetchesWaitOnlyOnceForADirectoryThatStaysAway`.
+**Still open.** An answer that waits keeps its place at the disk's gate, so others were held for 15 s at the idle disk. The hook could tell the agent that it is held back, but that signal also governs signs of life, and was not tried.
+Where the directory above keeps changing, each answer still waits its own 15 s.
+
+**Test.** `MissingFilesIT.heldFetchesWaitOnlyOnceForADirectoryThatStaysAway`. `theAgentHearsThatSuchAFetchDoesNotWaitForItsDisk` is expected to fail.

@@ -283,10 +283,11 @@ class MissingFilesIT extends OnHost {
         Shuffle shuffle = host.start(Line.SPARK_4, settings).shuffle(0, 1, 1, 1000);
         MockAgent agent = host.agent();
         Reducer reducer = host.reducer();
+        Reducer another = host.reducer();
         // A lapse lets both go, so both are asked for again.
         Deque<Fetch> earlier = new ArrayDeque<>();
         Fetch releasedFirst = held(agent, () -> {
-            earlier.add(asked(agent, () -> shuffle.fetch(reducer, 0)));
+            earlier.add(asked(agent, () -> shuffle.fetch(another, 0)));
             return asked(agent, () -> shuffle.fetch(reducer, 0));
         });
         Fetch releasedLast = earlier.getLast();
@@ -306,6 +307,23 @@ class MissingFilesIT extends OnHost {
         Thread.sleep(500);
         Files.move(away, directory);
         later.awaitEveryByte();
+    }
+
+    /** Or the fetch keeps its place at the disk's gate, and others wait at an idle disk. */
+    @Test
+    @ExpectedToFail(value = "the agent hears of no answer that is put off", withExceptions = AssertionError.class)
+    void theAgentHearsThatSuchAFetchDoesNotWaitForItsDisk() throws Exception {
+        Shuffle shuffle = host.start(Line.SPARK_4, ONE_RETRY).shuffle(0, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        Reducer reducer = host.reducer();
+        Fetch fetch = held(agent, () -> shuffle.fetch(reducer, 0));
+        int before = agent.heard("heldBack").size();
+
+        Files.move(shuffle.file(0, "data").getParent(), home.resolve("away"));
+        releaseLatest(agent);
+        fetch.blocks().get(0).exceptionally(failure -> null).join();
+
+        assertThat(agent.heard("heldBack")).hasSizeGreaterThan(before);
     }
 
     /** Plain Spark would have sent the block before the move. */

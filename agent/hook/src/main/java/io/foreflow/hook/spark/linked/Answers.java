@@ -12,6 +12,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.ChannelPromiseNotifier;
 import java.io.File;
 import java.io.IOException;
+import java.util.OptionalLong;
 import org.apache.spark.network.buffer.FileSegmentManagedBuffer;
 import org.apache.spark.network.protocol.AbstractResponseMessage;
 import org.apache.spark.network.util.TransportConf;
@@ -33,9 +34,6 @@ final class Answers {
 
     private boolean wasScheduled;
     private long spentBytes;
-
-    /** When an answer last waited that long in vain. */
-    private @Nullable Long gaveUpNanos;
 
     Answers(Book book, TransportConf settings, Progress progress, Opening opening, Outlet outlet) {
         this.book = book;
@@ -163,13 +161,8 @@ final class Answers {
             }
         }
 
-        /** The agent releases a few requests at a time, and those that it still held have waited too. */
         private boolean mayWait() {
-            if (putOffNanos != null && System.nanoTime() - putOffNanos >= retriesNanos) {
-                gaveUpNanos = System.nanoTime();
-                return false;
-            }
-            return gaveUpNanos == null || answer == null || answer.askedNanos() - gaveUpNanos > 0;
+            return putOffNanos == null || System.nanoTime() - putOffNanos < retriesNanos;
         }
 
         /** Its disk may have failed before its request came, and closing for that would use up the other fetches' retries. */
@@ -190,13 +183,17 @@ final class Answers {
         private boolean tryFail(AbstractResponseMessage success, @Nullable File file, Gate.Answer known) {
             if (file != null) {
                 boolean isDeleted = MissingFiles.isDeleted(file.toPath());
-                boolean seemsDeleted = isDeleted || MissingFiles.hasLostItsDirectory(file.toPath(), known.askedNanos());
+                OptionalLong lostNanos = isDeleted
+                        ? OptionalLong.empty()
+                        : MissingFiles.nanosWithoutDirectory(file.toPath(), known.askedNanos());
                 // No path tells a deleted directory from one that was moved, and will be back. And a server that
                 // opens files at once would refuse the client's next try for good.
-                if (!isDeleted && (seemsDeleted || opening.isAtOnce) && mayWait()) {
+                boolean mayReturn =
+                        lostNanos.isPresent() ? lostNanos.getAsLong() < retriesNanos : !isDeleted && opening.isAtOnce;
+                if (mayReturn && mayWait()) {
                     return false;
                 }
-                if (seemsDeleted) {
+                if (isDeleted || lostNanos.isPresent()) {
                     writeAsItIs(
                             context,
                             success.createFailureResponse("java.io.FileNotFoundException: " + file),

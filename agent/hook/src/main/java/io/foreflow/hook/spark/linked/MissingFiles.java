@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.Paths;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -45,23 +46,25 @@ final class MissingFiles {
     }
 
     /**
-     * Whether a directory above it was deleted or moved out of sight, on a disk that is still there. The nearest that is left has then changed
-     * since the request came, as a bare mount point has not.
+     * How long at least a directory above it has been deleted or out of sight, on a disk that is still there. The nearest that is left has
+     * then changed since the request came, as a bare mount point has not.
      */
-    static boolean hasLostItsDirectory(Path file, long askedNanos) {
+    static OptionalLong nanosWithoutDirectory(Path file, long askedNanos) {
         long askedMillis = System.currentTimeMillis() - NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
         try {
             for (Path lost = file.getParent(); lost != null; lost = lost.getParent()) {
                 if (isDeleted(lost)) {
                     long changedMillis =
                             Files.getLastModifiedTime(lost.resolveSibling(".")).toMillis();
-                    return changedMillis > askedMillis && !wasRenamed(lost, file);
+                    return changedMillis > askedMillis && !wasRenamed(lost, file)
+                            ? OptionalLong.of(MILLISECONDS.toNanos(System.currentTimeMillis() - changedMillis))
+                            : OptionalLong.empty();
                 }
             }
         } catch (IOException | UncheckedIOException e) {
             // Then the disk is failing.
         }
-        return false;
+        return OptionalLong.empty();
     }
 
     private static boolean wasRenamed(Path directory, Path file) throws IOException {
