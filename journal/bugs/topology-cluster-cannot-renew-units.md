@@ -6,6 +6,6 @@
 
 **Cause.** The script required `authority.key` beside any `controller.yaml`.
 
-**Fix.** That line is gone. `controller --check-here`, which can read the settings, requires the files that `join` names.
+**Fix.** It requires each of the authority's files only if the settings name it. A first fix, in `controller --check-here`, [caused two other bugs](install-breaks-topology-controller.md).
 
-**Test.** `InstallFaultsIT.aControllerWithATopologyFileNeedsNoKeyOfTheAuthority`, and a row of `BadInputTest`.
+**Test.** `InstallFaultsIT.aControllerWithATopologyFileNeedsNoKeyOfTheAuthority`.

@@ -64,16 +64,32 @@ is_public() {
     grep -q 'BEGIN CERTIFICATE' "$1" && ! grep -q 'PRIVATE KEY' "$1"
 }
 
-# put_settings FOLDER FILE USER OTHER...: copies the settings, those others, and every file of the folder that the settings name.
-put_settings() {
-    folder=$1 settings=$2 owner=$3
-    shift 3
-    { printf '%s\n' "$@"; tr -d '\0' <"$folder/$settings" | sed -E 's/(^|\s)#.*//' | tr -s " \t\r,{}[]\"'" '\n'; } | sort -u | while read -r word; do
+words_of() {
+    tr -d '\0' <"$1" | sed -E 's/(^|\s)#.*//' | tr -s " \t\r,{}[]\"'" '\n'
+}
+
+# files_of FOLDER NODE: what goes with its settings. That is init's files, and every file of the folder that the settings name.
+files_of() {
+    case $2 in controller) usual='authority.pem\nauthority.key' ;; agent) usual=token.pem ;; esac
+    { printf '%b\n' "$usual"; words_of "$1/$2.yaml"; } | sort -u | while read -r word; do
         case $word in /* | *..*) continue ;; esac
-        [ -f "$folder/$word" ] || continue
-        if is_public "$folder/$word"; then put "$folder" "$word" -m 644; else put "$folder" "$word" -m 600 -o "$owner"; fi
+        [ ! -f "$1/$word" ] || printf '%s\n' "$word"
     done
-    put "$folder" "$settings" -m 644
+}
+
+# require_whole FOLDER NODE: an empty file is what a copy that was cut short leaves.
+require_whole() {
+    files_of "$1" "$2" | while read -r file; do
+        [ -s "$1/$file" ] || [ ! -s "/etc/foreflow/$file" ] || fail "$1/$file is empty; copy it again"
+    done
+}
+
+# put_settings FOLDER NODE USER
+put_settings() {
+    files_of "$1" "$2" | while read -r file; do
+        if is_public "$1/$file"; then put "$1" "$file" -m 644; else put "$1" "$file" -m 600 -o "$3"; fi
+    done
+    put "$1" "$2.yaml" -m 644
 }
 
 # File by file, since an executor's option needs the hook's jar to be there at every moment.
@@ -144,12 +160,12 @@ watch_nodes() {
 
 # Jobs often run as the agent's user, so the authority's key has a user of its own.
 install_controller() {
-    put_settings "$1" controller.yaml foreflow authority.pem authority.key
+    put_settings "$1" controller foreflow
     start controller foreflow
 }
 
 install_agent() {
-    put_settings "$1" agent.yaml "$user" token.pem
+    put_settings "$1" agent "$user"
     "$home/foreflow" agent --check-here --config /etc/foreflow/agent.yaml
     # The agent's user may not make the hooks' directory, and /run is emptied at each boot.
     set --
@@ -221,11 +237,17 @@ printf '%s\n' "$("$home/foreflow" --version 2>/dev/null)" "$("$release/foreflow"
     fail "$home is newer than this release. Run $home/install or, to go back, first move that link back"
 if [ -n "$controller" ]; then
     "$release/foreflow" controller --check-here --config "$controller/controller.yaml"
+    require_whole "$controller" controller
+    for file in authority.pem authority.key; do
+        [ -s "$controller/$file" ] || ! words_of "$controller/controller.yaml" | grep -Eqx "(\./|/etc/foreflow/)?$file" ||
+            fail "$controller lacks $file; copy it again"
+    done
     id foreflow >/dev/null 2>&1 || useradd --system foreflow
     require_java_for foreflow
 fi
 if [ -n "$agent" ]; then
     paths=$("$release/foreflow" agent --print framework_conf,hook --check --config "$agent/agent.yaml")
+    require_whole "$agent" agent
     conf=$(setting framework_conf)
     meeting=$(setting hook)
     meeting=${meeting:-/run/foreflow}

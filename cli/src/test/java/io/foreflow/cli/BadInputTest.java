@@ -31,7 +31,6 @@ class BadInputTest {
             agent --check --config DIR/joins.yaml         | has none of spark-defaults.conf
             agent --check-here --config DIR/site.yaml     | cannot join without DIR/host.pem
             controller --check-here --config DIR/far.yaml | replica.id
-            controller --check-here --config DIR/cut.yaml | no host can join without DIR/lost.key
             mode observe --config DIR/joins.yaml --certs DIR | give --all or --host
             night --controllers 0.0.0.0                 | 0.0.0.0:7602 is not a loopback address, so give --certs
             night --config DIR/joins.yaml                 | 0.0.0.0:7602 is not a loopback address, so give --certs
@@ -49,9 +48,6 @@ class BadInputTest {
         Files.writeString(
                 directory.resolve("far.yaml"),
                 "{topology: file, listen: 7600, replica: {peers: [7601, 7611, 7621], directory: log}}");
-        Files.writeString(
-                directory.resolve("cut.yaml"),
-                "{join: {authority: file, key: lost.key}, listen: 7600, replica: {peers: [7601], directory: log}}");
         Authority.in(directory).issue(NodeId.OPERATOR);
         String[] args = Arrays.stream(line.split(" "))
                 .map(word -> word.replace("DIR", directory.toString()))

@@ -191,6 +191,28 @@ class InstallFaultsIT {
                         """)).contains("foreflow-controller.service");
     }
 
+    @ParameterizedTest
+    @CsvSource({"controller/authority.pem", "controller/controller0.key", "agent/token.pem", "agent/topology.yaml"})
+    void aFileThatWasCutToNothingReplacesNoneAndRestartsNoNode(String file) throws Exception {
+        assertThat(onHost("""
+                        echo 'tls: {key: controller0.key}' >controller/controller.yaml; echo 'topology: topology.yaml' >>agent/agent.yaml
+                        echo BEGIN CERTIFICATE | tee controller/controller0.key agent/token.pem >agent/topology.yaml
+                        put_in; rm /run/foreflow-*; : >%s
+                        put_in || echo status $?; find /etc/foreflow /run -type f -empty
+                        """.formatted(file))).endsWith(file + " is empty; copy it again\nstatus 2\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', rm", "./, rm", "/etc/foreflow/, rm", "'', truncate -s 0"})
+    void theAuthorityThatTheSettingsNameMustBeInTheFolder(String place, String fault) throws Exception {
+        assertThat(onHost("""
+                        echo 'join: {authority: %1$sauthority.pem, key: %1$sauthority.key}' >controller/controller.yaml
+                        put_in; fresh_host; %2$s controller/authority.key
+                        put_in || echo status $?; test ! -e /opt/foreflow
+                        """.formatted(place, fault)))
+                .endsWith("controller lacks authority.key; copy it again\nstatus 2\n");
+    }
+
     @Test
     void theManualsUpgradeRenewsTheUnitsAndKeepsTheirUser() throws Exception {
         String command = "/opt/foreflow/install --no-hook /etc/foreflow";

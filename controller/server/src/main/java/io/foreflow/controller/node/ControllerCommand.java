@@ -3,7 +3,6 @@ package io.foreflow.controller.node;
 import io.foreflow.common.Spool;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.raft.Replica;
-import io.foreflow.controller.roster.RosterSettings;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -18,9 +17,7 @@ public final class ControllerCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only check the settings, and that the directory fits them.")
     private boolean checks;
 
-    @Option(
-            names = "--check-here",
-            description = "The same, and that this machine is among the peers and has the files to let hosts join.")
+    @Option(names = "--check-here", description = "The same, and that this machine is among the peers.")
     private boolean checksHere;
 
     /** A replica that cannot go on exits, so that the others elect a leader and its supervisor may start it again. */
@@ -31,9 +28,6 @@ public final class ControllerCommand implements Callable<Integer> {
                 SettingsFile.read(file, ControllerConfig.class).value();
         if (checks || checksHere) {
             (checksHere ? config.replica().onThisMachine() : config.replica()).checkDirectory();
-            if (checksHere) {
-                config.join().ifPresent(RosterSettings::requireAuthority);
-            }
             return 0;
         }
         ReloadedJobSetup jobs = new ReloadedJobSetup(file, config);

@@ -1,11 +1,9 @@
 package io.foreflow.controller.roster;
 
-import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /** What controllers need so that hosts can join by themselves. */
@@ -28,14 +26,4 @@ public record RosterSettings(
         Rate nic,
 
         @Setting(value = "The rate of all of a rack's uplinks together.", byDefault = "160Gbit/s")
-        Rate uplink) {
-
-    /** An empty file is what a copy that was cut short leaves. */
-    public void requireAuthority() {
-        for (Path file : List.of(authority, key)) {
-            if (file.toFile().length() == 0) {
-                throw new BadInputException("no host can join without " + file + "; copy it again");
-            }
-        }
-    }
-}
+        Rate uplink) {}
