@@ -15,6 +15,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 127.1 stands for a machine's name that its own /etc/hosts maps to loopback. */
 class WhereaboutsTest {
@@ -100,6 +101,19 @@ class WhereaboutsTest {
         addresses = List.of("198.51.100.1", "192.0.2.1");
 
         assertThat(whereabouts.look(UNRESOLVED, known).address()).isEqualTo("192.0.2.1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing stored says that the listed address was the name's",
+            withExceptions = AssertionError.class)
+    void aRestartWhileItsNameDoesNotResolveLeavesAHostWhereItIsListed() throws IOException {
+        addresses = List.of("198.51.100.1", "192.0.2.1");
+
+        assertThat(under("127.1")
+                        .look(UNRESOLVED, listing(UNRESOLVED, "192.0.2.1"))
+                        .address())
+                .isEqualTo("192.0.2.1");
     }
 
     private static InetAddress resolve(String address) {
