@@ -36,6 +36,6 @@ Seventeen further forms, tried by a second model, found three faults in the firs
 
 ## What it gets wrong
 
-A batch job of over 18 hours is left out, as is one of over 12 that runs across a night's start. So is a job that recurs hourly beside a nightly
-batch, though [not one that is the whole batch](bugs/hourly-batch-is-no-batch.md). A server that is up for ten hours a day is a batch job. Times cannot settle those, so the forecast names what it leaves out, and
+A batch job of over 18 hours is left out, as is one of over 12 that runs across a night's start. So is [a whole batch that recurs hourly](bugs/hourly-batch-is-no-batch.md) under a
+`period` of a day. A server that is up for ten hours a day is a batch job. Times cannot settle those, so the forecast names what it leaves out, and
 `batch` in a rule decides. Nothing new is stored.

@@ -752,6 +752,15 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A job that another stood in for lost its deadline](stand-in-drops-deadline.md)
 - [`night` compared a night that was not over](unfinished-night-is-compared.md)
 - [A job with a weekday in its name was never learnt](weekday-in-name-never-learnt.md)
+- [A job that had grown was forecast at its old length](grown-job-forecast-as-before.md)
+- [An hourly job was taken for the batch on a new batch's second night](hourly-job-takes-new-batchs-night.md)
+- [A job that ran every five minutes was at risk 38 times](frequent-job-misses-daily-deadline.md)
+- [Weekly jobs that were named after their days became one nightly job](weekly-jobs-merge-by-weekday.md)
+- [A renamed job that had become faster stayed at risk](faster-renamed-job-stays-at-risk.md)
+- [A stand-in that failed met its job's deadline](failed-stand-in-meets-deadline.md)
+- [A night that a failure cut short confirmed the time saved](failed-night-vouches-for-saving.md)
+- [An hourly job of 55 minutes was never at risk](busy-hourly-job-never-at-risk.md)
+- [A slow job source raised no alert](slow-source-never-alerts.md)
 - [`bench datapath` failed when one of the agent's threads ended](datapath-bench-meets-ended-thread.md)
 
 ### Installing and operating

@@ -6,6 +6,6 @@
 
 **Cause.** Runs that follow each other within 90 minutes form one stint, so that an hourly job does not put off a nightly batch's end. That held even with no other batch.
 
-**Fix.** With no other recurring job, those whose runs are mostly short, end well and rest in between are the batch. The night is still a day, and ends with its last hour's runs.
+**Still open.** We tried taking short runs that rest in between for the batch, if no other job had run on two nights. That [displaced a new or weekly batch](hourly-job-takes-new-batchs-night.md) and [raised false risks](frequent-job-misses-daily-deadline.md), so it was undone. Times do not say whether an hourly job is the batch or runs beside one.
 
-**Test.** `LongLivedTest.aWholeBatchThatRecursHourlyIsForecast`. `aStreamIsNoBatchThoughNothingElseRuns` and `anHourlyJobDoesNotEndTheSecondNightOfABatch` guard the other side.
+**Test.** `LongLivedTest.aWholeBatchThatRecursHourlyIsForecast`, which is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** A job's shape was learnt only from the runs with as many shuffles as the newest, so that a changed plan counts at once.
 
-**Fix.** The newest plan counts only if its runs take within 1.5 times the job's usual length. So a plan that also changes the length counts from its third night, as any change of length does.
+**Fix.** A plan that only one run had is passed over if that run took under two thirds of the usual time. So a job that has really shrunk is forecast too long for one night.
 
-**Test.** `OddNightsTest`.
+**Still open.** One long night with a new plan still counts at once. Passing over those too [hid a grown job's deadline](grown-job-forecast-as-before.md). A range that holds both needs a variance for each job, and the night has only one for all.
+
+**Test.** `OddNightsTest`, whose `orAsLongAsItUsedTo` is expected to fail.

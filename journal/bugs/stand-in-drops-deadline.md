@@ -6,6 +6,6 @@
 
 **Cause.** The deadline was looked up by the stand-in's name, which matched no rule.
 
-**Fix.** A stand-in has the deadline of the job that it replaces, and the forecast says that it may be other work. One with another deadline of its own replaces no such job, nor does one that ends in under half the usual time. Times cannot tell a longer one from a change of name.
+**Fix.** A stand-in has the deadline of the job that it replaces, and the forecast says that it may be other work. One with another deadline of its own replaces no such job, nor does one with none that ends in under half the usual time. Times cannot tell a longer one from a change of name.
 
 **Test.** `TimesOfNightTest.aStandInHasTheDeadlineOfTheJobThatItReplaces`, `oneWithAnotherDeadlineIsAnotherJob` and `aRunOfAThirdOfItsLengthMeetsNoDeadlineForIt`.

@@ -6,6 +6,8 @@
 
 **Cause.** Weekdays were not masked. Nor were a month's full name and the space that pads the first nine days.
 
-**Fix.** They count as numbers, and so are masked unless they tell two jobs of one night apart. A short weekday in other letters than `Sat` counts only beside a number or a date.
+**Fix.** They count as numbers, but a weekday only where it opens a date with a month's name, as `date` and `date -R` write it.
 
-**Test.** `JobNamesTest.datesAndRunNumbersDoNotChangeAJobsIdentity` and `wordsThatLookLikeWeekdaysAreKeptIfTheyStandApartFromADateOrTellJobsApart`.
+**Still open.** `load_monday` and `load_20270109_sat` are not learnt. Masking every weekday [merged weekly jobs](weekly-jobs-merge-by-weekday.md), which have the same names, and was undone.
+
+**Test.** `JobNamesTest.datesAndRunNumbersDoNotChangeAJobsIdentity`. `aNightlyJobThatIsNamedAfterEachDayIsOneJob` is expected to fail.

@@ -9,6 +9,7 @@ import io.foreflow.controller.planner.jobs.Savings.Figure;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What {@code night} says of the time that Foreflow saved. */
@@ -87,7 +88,16 @@ final class SavingWords {
             return new Comparison(
                     nights.stream().filter(each -> each.saved().unmanaged()).toList(),
                     nights.stream().filter(Comparison::isManaged).toList(),
-                    tonight.filter(Comparison::isManaged));
+                    tonight.filter(each -> isManaged(each) && !mayBeCutShort(night)));
+        }
+
+        /** Whether the last run of any of its jobs has failed. */
+        private static boolean mayBeCutShort(NightReport night) {
+            return night.timeline().stream()
+                    .filter(run -> !run.longLived())
+                    .collect(
+                            Collectors.toMap(NightReport.Run::name, NightReport.Run::failed, (earlier, later) -> later))
+                    .containsValue(true);
         }
 
         private static boolean isManaged(Earlier night) {

@@ -205,6 +205,24 @@ class SavingsTest {
         assertThat(stated).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, Saved: Foreflow cannot tell", "true, Saved: about"})
+    void aNightThatAFailureCutShortBearsNothingOut(boolean isRetried, String said) {
+        mode = "observe";
+        run("a", 1000, 0);
+        nowMillis += DAY;
+        mode = "active";
+        JobRun job = start("a");
+        work(800, 0.2);
+        end(job.toBuilder().setFailed(true).build());
+        if (isRetried) {
+            run("a", 50, 0.2);
+        }
+        nowMillis += DAY / 4;
+
+        assertThat(night()).contains(said);
+    }
+
     @Test
     void aNightWhoseNextJobIsNotYetDueIsNotCompared() {
         for (String ofNight : List.of("observe", "observe", "active")) {

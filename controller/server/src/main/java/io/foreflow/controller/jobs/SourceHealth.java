@@ -36,6 +36,8 @@ final class SourceHealth {
     private final List<Gauge> gauges = new ArrayList<>();
     private final Map<String, SourceFailure> failures = new HashMap<>();
     private final Map<String, Question> open = new HashMap<>();
+    /** Of the listings under way that have had a late answer. Their jobs may be missed between any two such answers. */
+    private final Map<String, SourceFailure> late = new HashMap<>();
     /** Those that have answered or failed in this term. */
     private final Set<String> heard = new HashSet<>();
     /** The resource managers that listed their jobs when last asked. */
@@ -76,6 +78,7 @@ final class SourceHealth {
 
     /** The time until it is asked again is not the source's. */
     synchronized void notAsking(JobSource source) {
+        overdue(source.url).ifPresent(failure -> late.put(source.url, failure));
         open.remove(source.url);
     }
 
@@ -90,7 +93,8 @@ final class SourceHealth {
         Optional<SourceException> problem = source.isStandby() && active.isEmpty() && heard.containsAll(urls)
                 ? Optional.of(new SourceException(
                         Cause.STANDBY, "it is a standby Spark master, and no other source lists any jobs"))
-                : source.missingEnds();
+                : source.missingEnds().or(() -> Optional.ofNullable(late.get(source.url))
+                        .map(failure -> new SourceException(failure.cause(), failure.detail())));
         note(source.url, problem);
     }
 
@@ -103,6 +107,7 @@ final class SourceHealth {
     /** For a replica that does not lead, and so knows nothing of the source. */
     synchronized void forget(JobSource source) {
         open.remove(source.url);
+        late.remove(source.url);
         failures.remove(source.url);
         active.remove(source.url);
         heard.remove(source.url);
@@ -114,15 +119,19 @@ final class SourceHealth {
     }
 
     private synchronized Optional<SourceFailure> failureOf(String url) {
-        Optional<SourceFailure> overdue = Optional.ofNullable(open.get(url))
+        // A cause that changed with each try would raise no alert.
+        return Optional.ofNullable(failures.getOrDefault(url, late.get(url))).or(() -> overdue(url));
+    }
+
+    private Optional<SourceFailure> overdue(String url) {
+        return Optional.ofNullable(open.get(url))
                 .filter(question -> wallMillis.getAsLong() > question.dueMillis)
                 .map(Question::failure);
-        // A cause that changed with each try would raise no alert.
-        return Optional.ofNullable(failures.get(url)).or(() -> overdue);
     }
 
     private void note(String url, Optional<SourceException> problem) {
         open.remove(url);
+        late.remove(url);
         String shown = SourceReader.withoutSecrets(url);
         SourceFailure before = failures.remove(url);
         if (problem.isPresent()) {

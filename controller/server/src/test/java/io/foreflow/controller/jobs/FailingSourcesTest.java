@@ -198,6 +198,23 @@ class FailingSourcesTest {
     }
 
     @Test
+    void aSlowSourceIsFailingUntilItAnswersInTime() {
+        SourceHealth health = healthOf(List.of(urlOf(YARN)));
+        JobSource source = Sources.at(urlOf(YARN));
+        for (int seconds : new int[] {12, 12, 1}) {
+            health.asking(source);
+            millis.addAndGet(seconds * 1000L);
+            health.notAsking(source);
+            assertThat(health.failures()).isNotEmpty();
+            health.answered(source);
+
+            assertThat(health.failures())
+                    .extracting(SourceFailure::cause)
+                    .isEqualTo(seconds > 1 ? List.of(Cause.TIMEOUT) : List.of());
+        }
+    }
+
+    @Test
     void aFailureShowsInTheMetricsAndEveryAnswerWhileItLastsAndThisReplicaLeads() throws IOException {
         answers = uri -> new Answer(401, "");
         Foresight foresight = new Foresight(new RunLog(), Nights.DAYS, List::of, () -> 0, Foresight.Learning.AT_ONCE);

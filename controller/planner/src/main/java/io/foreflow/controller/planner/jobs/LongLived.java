@@ -26,7 +26,7 @@ final class LongLived {
 
     private static final double LONG_WITHIN_A_NIGHT = 0.75;
 
-    /** A job that is up for more of the time from each start to the next is being restarted. */
+    /** A job that is up for more of the time from each start to the next may be a server that is restarted. */
     private static final double SERIES_BUSY_SHARE = 0.9;
 
     /** A run and its restarts. */
@@ -59,12 +59,6 @@ final class LongLived {
                 jobs.put(job, ofJob.get(ofJob.size() - 1));
             }
         });
-        // The newest night has only begun, and the oldest may have been seen only in part.
-        long nightsOfABatch = Math.max(1, Math.min(2, countNights(runs) - 2));
-        if (!jobs.isEmpty()
-                && byJob.values().stream().noneMatch(ofJob -> countNights(batchOf(ofJob)) >= nightsOfABatch)) {
-            byJob.entrySet().stream().filter(job -> isSeries(job.getValue())).forEach(job -> jobs.remove(job.getKey()));
-        }
     }
 
     boolean includes(JobRun run) {
@@ -94,9 +88,9 @@ final class LongLived {
     }
 
     /** The time within which nine in ten of its job's runs have ended, if those are a {@linkplain #isSeries series}. */
-    Optional<Double> secondsInSeries(JobRun run) {
+    Optional<Double> secondsInSeries(JobRun run, double allowedSeconds) {
         return Optional.ofNullable(byJob.get(names.jobOf(run)))
-                .filter(this::isSeries)
+                .filter(ofJob -> isSeries(ofJob, allowedSeconds))
                 .flatMap(ofJob -> ofJob.stream()
                         .map(each -> (endMillisOf(each) - each.getStartMillis()) / 1e3)
                         .sorted()
@@ -147,26 +141,19 @@ final class LongLived {
                                 .count();
     }
 
-    private long countNights(List<JobRun> runs) {
-        return runs.stream()
-                .mapToLong(run -> nights.numberAt(run.getStartMillis()))
-                .distinct()
-                .count();
-    }
-
-    /** Whether most of its runs are short and end well, with a rest before the next. With no other batch, such a job is the batch. */
-    private boolean isSeries(List<JobRun> ofJob) {
-        long rested = IntStream.range(1, ofJob.size())
+    /** Whether most of its runs are short and end well, either with a rest before the next or in the time allowed. */
+    private boolean isSeries(List<JobRun> ofJob, double allowedSeconds) {
+        long sound = IntStream.range(1, ofJob.size())
                 .filter(next -> {
                     JobRun run = ofJob.get(next - 1);
                     long turnMillis = ofJob.get(next).getStartMillis() - run.getStartMillis();
                     return !run.getFailed()
                             && !isLong(stintOf(run))
                             && (double) (endMillisOf(run) - run.getStartMillis())
-                                    < SERIES_BUSY_SHARE * (double) turnMillis;
+                                    < Math.max(SERIES_BUSY_SHARE * (double) turnMillis, 1e3 * allowedSeconds);
                 })
                 .count();
-        return 2 * rested > ofJob.size();
+        return 2 * sound > ofJob.size();
     }
 
     private Stint stintOf(JobRun run) {

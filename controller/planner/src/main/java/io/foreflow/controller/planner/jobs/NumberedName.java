@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A job's name, cut at its numbers. A mask counts as a number, and so do a weekday and the month in a date such as 09-Jan-2027.
+ * A job's name, cut at its numbers. A mask counts as a number, and so do the words in a date such as 09-Jan-2027 or Sat Jan 9.
  *
  * @param shape the name with a mask for each number
  */
@@ -27,19 +27,13 @@ record NumberedName(String shape, List<String> numbers) {
             "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?"
                     + "|oct(ober)?|nov(ember)?|dec(ember)?)(?=[-_ ]? ?\\d)";
 
-    private static final String SHORT_DAY = "(Mon|Tue|Wed|Thu|Fri|Sat|Sun)";
-
-    /** Written otherwise than with one capital, a short one is a weekday only beside a date. "sat_customer" is a table. */
-    private static final String WEEKDAY = String.join(
-            "|",
-            "(mon|tues|wednes|thurs|fri|satur|sun)day",
-            "(?-i:" + SHORT_DAY + ")",
-            SHORT_DAY + "(?=[-_ ,] ?([\\d#]|" + MONTH + "))",
-            "(?<=[\\d#][-_ ])" + SHORT_DAY);
+    /** Only where it opens a date with a month's name. Elsewhere it may be what tells weekly jobs apart. */
+    private static final String WEEKDAY =
+            "(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?(?=,? +(\\d\\d? )?" + MONTH + ")";
 
     /** A day of the month may be padded with a space. */
-    private static final Pattern NUMBER = Pattern.compile(
-            "(?i)(?<=[a-z] ) \\d(?!\\d)|\\d+|(?<![a-z])(" + MONTH + "|(" + WEEKDAY + ")(?![a-z]))|" + MASK);
+    private static final Pattern NUMBER =
+            Pattern.compile("(?i)(?<=[a-z] ) \\d(?!\\d)|\\d+|(?<![a-z])(" + MONTH + "|" + WEEKDAY + ")|" + MASK);
 
     static NumberedName of(String name) {
         Matcher numbers = NUMBER.matcher(name);

@@ -6,7 +6,6 @@ import io.foreflow.wire.ShuffleStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -78,12 +77,13 @@ final class RecurringJob {
         this.runs = runs;
         tookSeconds = median(runs.values(), RecurringJob::seconds);
 
-        // The newest plan counts, unless it was an odd night's. A run with no shuffles may not have been watched.
+        // The newest plan counts. A run with no shuffles may not have been watched.
         int count = runs.descendingMap().values().stream()
-                .map(JobRun::getShufflesCount)
-                .distinct()
-                .min(Comparator.comparingDouble(this::oddnessOfPlan).thenComparing(steps -> steps == 0))
-                .orElseThrow();
+                .filter(run -> !isShortAndOdd(run))
+                .mapToInt(JobRun::getShufflesCount)
+                .filter(steps -> steps > 0)
+                .findFirst()
+                .orElse(0);
         List<JobRun> alike = runsWith(count);
         shuffles = IntStream.range(0, count)
                 .mapToObj(step -> ShuffleStep.newBuilder()
@@ -117,10 +117,10 @@ final class RecurringJob {
                 .toList();
     }
 
-    /** By what factor the runs with so many shuffles differ from its usual length, or the most that is not odd. */
-    private double oddnessOfPlan(int shuffleCount) {
-        double factor = (1 + median(runsWith(shuffleCount), RecurringJob::seconds)) / (1 + tookSeconds);
-        return Math.max(USUAL_FACTOR_MAX, Math.max(factor, 1 / factor));
+    /** As on a holiday. One that is long may have grown, and to leave it out would hide a deadline at risk. */
+    private boolean isShortAndOdd(JobRun run) {
+        return USUAL_FACTOR_MAX * seconds(run) < tookSeconds
+                && runsWith(run.getShufflesCount()).size() == 1;
     }
 
     /** What is left of it once so many of its shuffles are over. */
@@ -197,9 +197,10 @@ final class RecurringJob {
                                 .sum());
     }
 
-    /** A run that ends in under a fifth of the usual time is other work. To meet a deadline for it takes half. */
-    boolean mayBeRenamedTo(JobRun run, boolean hasDeadline) {
-        return run.getUser().equals(newest().getUser())
-                && (run.getEndMillis() == 0 || seconds(run) >= tookSeconds / (hasDeadline ? 2 : 5));
+    /** A run that ends in under a fifth of the usual time is other work. It takes half to meet a deadline that its own rule lacks. */
+    boolean mayBeRenamedTo(JobRun run, boolean borrowsDeadline) {
+        return !run.getFailed()
+                && run.getUser().equals(newest().getUser())
+                && (run.getEndMillis() == 0 || seconds(run) >= tookSeconds / (borrowsDeadline ? 2 : 5));
     }
 }

@@ -28,7 +28,7 @@ record Stranger(JobRun run, boolean isOfBatch, double latestSeconds, double dead
         // A time of day that passed before its start was an earlier run's.
         return Double.isFinite(deadlineSeconds) && deadlineSeconds > -ageSeconds
                 ? longLived
-                        .secondsInSeries(run)
+                        .secondsInSeries(run, ageSeconds + deadlineSeconds)
                         .map(seconds -> new Stranger(run, false, Math.abs(seconds - ageSeconds), deadlineSeconds))
                 : Optional.empty();
     }

@@ -278,7 +278,8 @@ final class Tonight {
             part.run = Stream.of(unknown.headSet(probe, false).descendingSet(), unknown.tailSet(probe, true))
                     .flatMap(side -> side.stream()
                             .takeWhile(run -> off.applyAsDouble(run) <= routine.lagSeconds)
-                            .filter(run -> part.job.mayBeRenamedTo(run, own.isPresent()))
+                            .filter(run -> part.job.mayBeRenamedTo(
+                                    run, own.isPresent() && deadlines.apply(run).isEmpty()))
                             .filter(run -> own.isEmpty()
                                     || deadlines.apply(run).or(() -> own).equals(own))
                             .limit(1))

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobNamesTest {
     @ParameterizedTest
@@ -26,10 +27,6 @@ class JobNamesTest {
             a Sun Jan 31 20:22:46 UTC 2027 | a Mon Feb  1 20:23:01 UTC 2027
             a Sat, 09 Jan 2027 20:22 +0000 | a Sun, 10 Jan 2027 20:23 +0000
             a Sunday, January 31, 2027     | a Monday, February 1, 2027
-            load_saturday                  | load_sunday
-            load Sat                       | load Sun
-            load_20270109_sat              | load_20270110_sun
-            load_sat_2027-01-09            | load_sun_2027-01-10
             """)
     void datesAndRunNumbersDoNotChangeAJobsIdentity(String yesterday, String today) {
         JobNames names = new JobNames(List.of(runs(yesterday)));
@@ -37,13 +34,28 @@ class JobNamesTest {
                 .isEqualTo(names.identify(runs(yesterday)).keySet());
     }
 
-    @Test
-    void wordsThatLookLikeWeekdaysAreKeptIfTheyStandApartFromADateOrTellJobsApart() {
-        String[] night = {"sat_customer 1", "Monitor", "report Mon", "report Fri"};
+    @ParameterizedTest
+    @CsvSource({
+        "pay_thursday, pay_friday",
+        "pay Thu, pay Fri",
+        "pay_thu_20270107, pay_fri_20270108",
+        "Thursday 1, Friday 1"
+    })
+    void weeklyJobsThatAreNamedAfterTheirDaysStayApart(String thursday, String friday) {
+        JobNames names = new JobNames(List.of(runs(thursday), runs(friday)));
 
-        assertThat(new JobNames(List.of(runs(night))).identify(runs(night)).keySet())
-                .extracting(Object::toString)
-                .containsExactly("sat_customer #", "Monitor", "report Mon", "report Fri");
+        assertThat(names.identify(runs(friday)).keySet())
+                .doesNotContainAnyElementsOf(names.identify(runs(thursday)).keySet());
+    }
+
+    @Test
+    @ExpectedToFail(value = "by their names they are five weekly jobs", withExceptions = AssertionError.class)
+    void aNightlyJobThatIsNamedAfterEachDayIsOneJob() {
+        JobNames names = new JobNames(
+                List.of(runs("load_monday"), runs("load_tuesday"), runs("load_wednesday"), runs("load_thursday")));
+
+        assertThat(names.identify(runs("load_friday")).keySet())
+                .isEqualTo(names.identify(runs("load_monday")).keySet());
     }
 
     @Test

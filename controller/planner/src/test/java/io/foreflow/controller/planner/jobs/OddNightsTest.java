@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job has had different numbers of shuffles on its five nights. */
 class OddNightsTest {
@@ -18,14 +20,38 @@ class OddNightsTest {
     @ParameterizedTest
     @CsvSource({
         "180:3 180:3 180:3 180:3 10:2, 180, 3",
-        "180:3 180:3 180:3 10:2 10:2, 180, 3",
+        "180:3 180:3 180:3 10:2 10:2, 10, 2",
+        "60:2 60:2 60:2 180:3 180:3, 180, 3",
         "180:0 180:0 180:0 180:0 10:2, 180, 0",
-        "10:2 10:2 10:2 10:2 180:3, 10, 2",
         "180:3 180:3 10:2 10:2 10:2, 10, 2",
         "180:3 180:3 180:3 180:3 170:2, 170, 2",
         "180:3 180:3 180:3 180:3 180:0, 180, 3"
     })
-    void itsShapeIsTheNewestThatTakesAboutItsUsualTime(String nights, int minutes, int shuffles) {
+    void itsShapeIsTheNewestButForOneShortNight(String nights, int minutes, int shuffles) {
+        Foresight foresight = after(nights);
+
+        assertThat(minutesTo(foresight.forecast().expectedEndMillis())).isBetween(0.95 * minutes, 1.05 * minutes);
+        assertThat(foresight.outlook(List.of()).comingBytes()).isEqualTo(shuffles);
+    }
+
+    @Test
+    void aJobThatGrewLastNightMayTakeAsLongAgain() {
+        assertThat(minutesTo(after("60:2 60:2 60:2 60:2 180:3").forecast().latestEndMillis()))
+                .isGreaterThan(180);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the newest plan's runs count", withExceptions = AssertionError.class)
+    void orAsLongAsItUsedTo() {
+        assertThat(minutesTo(after("60:2 60:2 60:2 60:2 180:3").forecast().earliestEndMillis()))
+                .isLessThan(60);
+    }
+
+    private static double minutesTo(long millis) {
+        return (millis - START_MILLIS) / (double) MINUTE_MILLIS;
+    }
+
+    private static Foresight after(String nights) {
         RunLog log = new RunLog();
         long startMillis = START_MILLIS - 5 * DAY_MILLIS;
         for (String night : nights.split(" ", -1)) {
@@ -41,11 +67,7 @@ class OddNightsTest {
             log.apply(RunLogChange.newBuilder().addRuns(run).build());
             startMillis += DAY_MILLIS;
         }
-        Foresight foresight = new Foresight(
+        return new Foresight(
                 log, Nights.DAYS, List::of, () -> START_MILLIS - MINUTE_MILLIS, Foresight.Learning.AT_ONCE);
-
-        assertThat((foresight.forecast().expectedEndMillis() - START_MILLIS) / (double) MINUTE_MILLIS)
-                .isBetween(0.95 * minutes, 1.05 * minutes);
-        assertThat(foresight.outlook(List.of()).comingBytes()).isEqualTo(shuffles);
     }
 }

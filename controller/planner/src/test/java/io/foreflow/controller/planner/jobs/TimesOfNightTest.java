@@ -497,6 +497,33 @@ class TimesOfNightTest {
     }
 
     @Test
+    void itDoesIfTheSameRuleMatchesIt() {
+        nightly("ledger-hive", TWO_AM, 60);
+        rules = List.of(SettingsFile.parse("{match: 'ledger*', deadline: '03:05'}", JobRule.class));
+        ran("ledger-spark", TWO_AM, 20);
+
+        assertThat(foresight(TWO_AM.plusMinutes(30)).forecast().atRisk()).isEmpty();
+    }
+
+    @Test
+    void aRunThatFailedStandsInForNoJob() {
+        nightly("ledger", TWO_AM, 60);
+        deadline("03:05");
+        log.apply(RunLogChange.newBuilder()
+                .addRuns(JobRun.newBuilder()
+                        .setId("accounts")
+                        .setName("accounts")
+                        .setStartMillis(millis(TWO_AM))
+                        .setEndMillis(millis(TWO_AM.plusMinutes(40)))
+                        .setFailed(true))
+                .build());
+
+        assertThat(foresight(TWO_AM.plusMinutes(45)).forecast().atRisk())
+                .extracting(Forecast.AtRisk::job)
+                .containsExactly("ledger");
+    }
+
+    @Test
     void soIsOneThatTheNextJobHasStartedWithout() {
         nightly("ledger", TWO_AM, 60);
         nightly("report", TWO_AM.plusHours(1), 60);

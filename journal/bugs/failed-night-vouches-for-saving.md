@@ -1,0 +1,11 @@
+# A night that a failure cut short confirmed the time saved
+
+**Found by** a model that tested the fixes to the reports.
+
+**How it showed.** The last job failed an hour before its usual end, and `night` stated a saving of half an hour.
+
+**Cause.** Nights' lengths were compared whatever had failed in them.
+
+**Fix.** A night on which any batch job's last run failed confirms nothing, so `night` says that it cannot tell. Earlier such nights still count in the means.
+
+**Test.** `SavingsTest.aNightThatAFailureCutShortBearsNothingOut`.
