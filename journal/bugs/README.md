@@ -504,6 +504,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Fetches of a deleted directory failed only after 74 s](deleted-directory-holds-fetches.md)
 - [Under TLS, a short outage refused a fetch that plain Spark completed](tls-answer-opened-late.md)
 - [The agent dropped the only good copy of blocks that a disk had failed to write](drop-loses-unwritten-blocks.md)
+- [Under TLS, a client's hang-up left files open](tls-hang-up-leaves-file-open.md)
 
 ### The disk scheduler
 

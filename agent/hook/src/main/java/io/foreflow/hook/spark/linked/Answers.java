@@ -92,6 +92,11 @@ final class Answers {
                 && ((AbstractResponseMessage) message).body() instanceof UnfoundBlock;
     }
 
+    private static boolean isFile(Object message) {
+        return message instanceof AbstractResponseMessage
+                && ((AbstractResponseMessage) message).body() instanceof FileSegmentManagedBuffer;
+    }
+
     private static long bytesOf(Object message) {
         return message instanceof AbstractResponseMessage
                 ? ((AbstractResponseMessage) message).body().size()
@@ -127,7 +132,10 @@ final class Answers {
 
         /** Returns false if it is to be tried again later. */
         boolean tryWrite() {
-            if (isUnfound(message) && !tryFind((AbstractResponseMessage) message)) {
+            if (!context.channel().isOpen() && (isUnfound(message) || isFile(message))) {
+                // Under TLS, Spark's encoder would open the file, and nothing would close it.
+                message = ((AbstractResponseMessage) message).createFailureResponse("the connection has closed");
+            } else if (isUnfound(message) && !tryFind((AbstractResponseMessage) message)) {
                 return false;
             }
             Gate.Answer known = answer;
@@ -137,9 +145,7 @@ final class Answers {
                 return true;
             }
             AbstractResponseMessage success = (AbstractResponseMessage) message;
-            File file = success.body() instanceof FileSegmentManagedBuffer
-                    ? ((FileSegmentManagedBuffer) success.body()).getFile()
-                    : null;
+            File file = isFile(success) ? ((FileSegmentManagedBuffer) success.body()).getFile() : null;
             if (file != null && putOffNanos != null && !file.exists()) {
                 // Spark would log each try.
                 return tryFail(success, file, known);
@@ -168,9 +174,7 @@ final class Answers {
         /** Its disk may have failed before its request came, and closing for that would use up the other fetches' retries. */
         private boolean tryFind(AbstractResponseMessage unfound) {
             try {
-                message = context.channel().isOpen()
-                        ? Opening.withBody(unfound, ((UnfoundBlock) unfound.body()).lookUp.get())
-                        : unfound.createFailureResponse("the connection has closed");
+                message = Opening.withBody(unfound, ((UnfoundBlock) unfound.body()).lookUp.get());
             } catch (RuntimeException e) {
                 if (mayWait()) {
                     return false;
