@@ -8,4 +8,4 @@
 
 **Fix.** On a closed connection, an answer from a file is replaced by a refusal first. The same hang-ups leave none open.
 
-**Test.** `LeaksIT.aClientThatHangsUpUnderTlsLeavesNoFileOpen`.
+**Test.** `MissingFilesIT.noFileIsOpenedForAClientThatHasHungUpUnderTls`. Two that counted open files passed without the fix.

@@ -1,18 +1,13 @@
 package io.foreflow.hook;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
 import io.foreflow.hook.rig.Footprint;
 import io.foreflow.hook.rig.Line;
 import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.Shuffle;
-import io.foreflow.hook.rig.Wiretap;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Map;
 import org.apache.spark.network.shuffle.protocol.FetchShuffleBlocks;
 import org.junit.jupiter.api.Test;
 
@@ -34,25 +29,6 @@ class LeaksIT extends OnHost {
 
         // The 3,000 connections held 48 MB of requests in all. The book may keep 2 MB of their calls.
         before.awaitAgain(host.server(), 3 << 20);
-    }
-
-    @Test
-    void aClientThatHangsUpUnderTlsLeavesNoFileOpen() throws Exception {
-        Map<String, String> tls = host.tlsSettings();
-        Shuffle shuffle = host.start(Line.SPARK_4, tls).shuffle(0, 20, 1, 2 << 20);
-        host.server().discardOutput();
-        MockAgent agent = host.agent();
-        try (Wiretap wire = new Wiretap(host.port(), 100_000)) {
-            shuffle.fetch(host.reducer(wire.port(), tls), 0);
-            agent.awaitHeard("asked", 20);
-            agent.holding(false);
-            agent.awaitHeard("heldBack", 1);
-        }
-        agent.awaitHeard("disconnected", 1);
-        // Waiting answers fail just after that is told.
-        Thread.sleep(500);
-
-        await().untilAsserted(() -> assertThat(host.server().openFiles()).noneMatch(file -> file.endsWith(".data")));
     }
 
     /** Spark's own client would take threads and a second to close, so these speak its protocol by hand. */

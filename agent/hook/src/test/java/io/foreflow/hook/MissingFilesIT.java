@@ -112,13 +112,7 @@ class MissingFilesIT extends OnHost {
         Wiretap wire = host.own(new Wiretap(host.port(), 100_000));
         Reducer reducer = host.reducer(wire.port(), settings);
         List<Fetch> fetches = List.of(large.fetch(reducer, 0), doomed.fetch(reducer, 0), kept.fetch(reducer, 0));
-        agent.awaitHeard("asked", 3).forEach(asked -> agent.orders().release(asked.number(0), 0));
-        agent.awaitHeard("heldBack", 1);
-        // Orders are obeyed in turn, so by the second of these the releases have been.
-        for (int marks = 1; marks <= 2; marks++) {
-            agent.orders().mark(agent.heard("connected").get(0).number(0), 0);
-            agent.awaitHeard("marked", marks);
-        }
+        releaseBehindAFullSocket(agent, 3);
 
         Files.delete(doomed.file(0, "data"));
         wire.resume();
@@ -126,6 +120,25 @@ class MissingFilesIT extends OnHost {
         fetches.get(0).awaitEveryByte();
         fetches.get(2).awaitEveryByte();
         assertThatThrownBy(fetches.get(1)::awaitEveryByte).hasMessageContaining("FileNotFoundException");
+    }
+
+    /** Nothing would close it. Opening a pipe that nobody writes would stop the thread that tells of the connection's end. */
+    @Test
+    void noFileIsOpenedForAClientThatHasHungUpUnderTls() throws Exception {
+        Map<String, String> settings = settings("tls");
+        Shuffle large = host.start(Line.SPARK_4, settings).shuffle(0, 1, 1, 40 << 20);
+        Shuffle behind = host.shuffle(1, 1, 1, 1000);
+        MockAgent agent = host.agent();
+        try (Wiretap wire = new Wiretap(host.port(), 100_000)) {
+            Reducer reducer = host.reducer(wire.port(), settings);
+            asked(agent, () -> large.fetch(reducer, 0));
+            asked(agent, () -> behind.fetch(reducer, 0));
+            releaseBehindAFullSocket(agent, 2);
+            Files.delete(behind.file(0, "data"));
+            Libc.mkfifo(behind.file(0, "data").toString(), 0600);
+        }
+
+        assertThat(agent.awaitHeard("disconnected", 1)).hasSize(1);
     }
 
     @ParameterizedTest
@@ -394,6 +407,16 @@ class MissingFilesIT extends OnHost {
         Fetch fetch = ask.call();
         agent.awaitHeard("asked", before + fetch.blocks().size());
         return fetch;
+    }
+
+    private static void releaseBehindAFullSocket(MockAgent agent, int requests) {
+        agent.awaitHeard("asked", requests).forEach(asked -> agent.orders().release(asked.number(0), 0));
+        agent.awaitHeard("heldBack", 1);
+        // Orders are obeyed in turn, so by the second of these the releases have been.
+        for (int marks = 1; marks <= 2; marks++) {
+            agent.orders().mark(agent.heard("connected").get(0).number(0), 0);
+            agent.awaitHeard("marked", marks);
+        }
     }
 
     private static void releaseAll(MockAgent agent) {
