@@ -683,6 +683,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A much later start announced blocks that had been read](old-handover-is-announced.md)
 - [A renamed host's transfers counted twice](renamed-host-counts-twice.md)
 - [A shut-out waited for a second request](shut-out-waits-for-roster.md)
+- [A restart while the name server is away renumbers a host with two cards](restart-without-dns-renumbers-host.md)
 
 ### Forecasts and reports
 
@@ -815,3 +816,5 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`./test` failed on two cores, because leases lapsed in the churn test](churn-test-fails-on-two-cores.md)
 - [`RollingRestartIT` failed on an overloaded machine](restarts-strike-before-the-shuffle.md)
 - [`install` refused to upgrade a controller that has a topology file](topology-cluster-cannot-renew-units.md)
+- [`install` replaced a controller's authority by an empty file](install-breaks-topology-controller.md)
+- [`install` refused settings that name the authority's files in `/etc/foreflow`](install-refuses-absolute-authority.md)

@@ -6,6 +6,8 @@
 
 **Cause.** Nights' lengths were compared whatever had failed in them.
 
-**Fix.** A night on which any batch job's last run failed confirms nothing, so `night` says that it cannot tell. Earlier such nights still count in the means.
+**Fix.** A night on which any batch job's last run failed confirms nothing, so `night` says that it cannot tell.
 
-**Test.** `SavingsTest.aNightThatAFailureCutShortBearsNothingOut`.
+**Still open.** Earlier such nights still count in the means, since a night's summary has no failures. An observed night that a failure made long can so confirm a saving. No fix was tried.
+
+**Test.** `SavingsTest.aNightThatAFailureCutShortBearsNothingOut`. `norDoesAnObservedOneThatAFailureMadeLong` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** The first fix for [an odd night](one-odd-night-sets-forecast.md) took the plan nearest to the median length.
 
-**Fix.** The newest plan counts again, but for a single short night's.
+**Fix.** The newest plan counts again, but for a short night's.
 
 **Test.** `OddNightsTest.itsShapeIsTheNewestButForOneShortNight` and `aJobThatGrewLastNightMayTakeAsLongAgain`.

@@ -6,7 +6,9 @@
 
 **Cause.** A job's shape was learnt only from the runs with as many shuffles as the newest, so that a changed plan counts at once.
 
-**Fix.** A plan that only one run had is passed over if that run took under two thirds of the usual time. So a job that has really shrunk is forecast too long for one night.
+**Fix.** A run that took under two thirds of the usual time does not set the plan. Passing over only a single such run let a weekend set Monday's forecast, as a model that tested the fix showed.
+
+**Cost.** A job that has really shrunk is forecast too long for two nights.
 
 **Still open.** One long night with a new plan still counts at once. Passing over those too [hid a grown job's deadline](grown-job-forecast-as-before.md). A range that holds both needs a variance for each job, and the night has only one for all.
 

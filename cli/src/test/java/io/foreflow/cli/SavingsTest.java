@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** From agents' reports, through the log of runs, to what {@code night} prints. */
 class SavingsTest {
@@ -221,6 +222,21 @@ class SavingsTest {
         nowMillis += DAY / 4;
 
         assertThat(night()).contains(said);
+    }
+
+    @Test
+    @ExpectedToFail(value = "earlier nights' failures are not kept", withExceptions = AssertionError.class)
+    void norDoesAnObservedOneThatAFailureMadeLong() {
+        mode = "observe";
+        JobRun job = start("a");
+        work(1000, 0);
+        end(job.toBuilder().setFailed(true).build());
+        nowMillis += DAY;
+        mode = "active";
+        run("a", 850, 0.2);
+        nowMillis += DAY / 4;
+
+        assertThat(night()).contains("Saved: Foreflow cannot tell");
     }
 
     @Test

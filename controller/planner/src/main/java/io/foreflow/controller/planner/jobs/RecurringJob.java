@@ -79,7 +79,7 @@ final class RecurringJob {
 
         // The newest plan counts. A run with no shuffles may not have been watched.
         int count = runs.descendingMap().values().stream()
-                .filter(run -> !isShortAndOdd(run))
+                .filter(run -> !isShort(run))
                 .mapToInt(JobRun::getShufflesCount)
                 .filter(steps -> steps > 0)
                 .findFirst()
@@ -117,10 +117,9 @@ final class RecurringJob {
                 .toList();
     }
 
-    /** As on a holiday. One that is long may have grown, and to leave it out would hide a deadline at risk. */
-    private boolean isShortAndOdd(JobRun run) {
-        return USUAL_FACTOR_MAX * seconds(run) < tookSeconds
-                && runsWith(run.getShufflesCount()).size() == 1;
+    /** As on a holiday or a weekend. One that is long may have grown, and to leave it out would hide a deadline at risk. */
+    private boolean isShort(JobRun run) {
+        return USUAL_FACTOR_MAX * seconds(run) < tookSeconds;
     }
 
     /** What is left of it once so many of its shuffles are over. */

@@ -20,14 +20,15 @@ class OddNightsTest {
     @ParameterizedTest
     @CsvSource({
         "180:3 180:3 180:3 180:3 10:2, 180, 3",
-        "180:3 180:3 180:3 10:2 10:2, 10, 2",
+        "180:3 180:3 180:3 10:2 10:2, 180, 3",
+        "180:3 10:2 180:3 180:3 10:2, 180, 3",
         "60:2 60:2 60:2 180:3 180:3, 180, 3",
         "180:0 180:0 180:0 180:0 10:2, 180, 0",
         "180:3 180:3 10:2 10:2 10:2, 10, 2",
         "180:3 180:3 180:3 180:3 170:2, 170, 2",
         "180:3 180:3 180:3 180:3 180:0, 180, 3"
     })
-    void itsShapeIsTheNewestButForOneShortNight(String nights, int minutes, int shuffles) {
+    void itsShapeIsTheNewestButForShortNights(String nights, int minutes, int shuffles) {
         Foresight foresight = after(nights);
 
         assertThat(minutesTo(foresight.forecast().expectedEndMillis())).isBetween(0.95 * minutes, 1.05 * minutes);
