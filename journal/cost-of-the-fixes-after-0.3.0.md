@@ -166,9 +166,19 @@ The first commit is the earliest whose load generator does not stall. All six ru
 | The busiest link over the least possible, with the kill | 1.006, 1.005, 1.007 | 1.006, **1.010**, 1.003 |
 | The leader's busy cores | 2.71, 2.63, 2.54 | 2.79, 2.46, 2.57 |
 
-No cost shows.
+No cost shows. Nor does it for the later fixes to relays and tenants, by the same command. All six runs were valid.
 
-## The way of a fetch, with all fixes
+| | 4cb2564e | 230e7419 |
+|---|---|---|
+| A fetch is answered before the kill, p99 in ms | 21.7, 22.0, 22.0 | 20.5, 21.1, 20.8 |
+| A reducer is placed before the kill, p99 in ms | 31.9, 21.4, 34.2 | 26.0, 24.7, 26.3 |
+| All have fallen back, in ms | 149, 154, 156 | 147, **162**, 160 |
+| All is placed again, in ms | 358, 383, 383 | 371, 378, 348 |
+| Lapses that no fault explains | 0, 0, 0 | 0, 0, 0 |
+| The busiest link over the least possible, with the kill | 1.003, 1.004, 1.004 | 1.003, 1.003, 1.003 |
+| The leader's busy cores | 2.45, 2.47, 2.55 | 2.31, 2.53, 2.49 |
+
+## The way of a fetch, with the later fixes
 
 These are the two commands for small blocks and the cached job again. The host was busy, and one run of the first [failed](bugs/datapath-bench-meets-ended-thread.md).
 
@@ -203,8 +213,8 @@ Their last three gave 13.4, 20.3 and 21.1 against 17.0, 16.7 and 17.6. In the fi
 
 ## Not measured
 
-- Fetches after 9a72531b, leases after 5c6ac8ad, tables and MapReduce after 907b1219, and large blocks after 06b4b48c.
-- Fetches with marks.
+- Fetches after 5bffad53, leases after 230e7419, tables and MapReduce after 907b1219, and large blocks after 06b4b48c.
+- Fetches with marks, and drops from the cache.
 - The night with tables at its full size, where the disks set the pace, and simulated nights of 240 hosts or more.
 - Tez, the demo, and MapReduce on an idle machine or with small blocks.
 - Physical disks, kernel routers, and separate machines.

@@ -12,7 +12,10 @@ Three more tested commit e1582b48: one kept a second record, one tested the core
 The worst gave [other maps' bytes to a Hadoop reducer](bugs/later-maps-overtake-handlers-error.md), as 0.3.0 does.
 Five models tested the next fixes, and made 18 finds: three in marks and office, seven in joining, one in the scheduler, and seven in answers, shut-outs and addresses. Those fixes had caused eleven.
 
-[The bugs](bugs/README.md#after-030) have their own entries. Four finds are told under other names:
+Three more tested commit 4cb2564e, in the same three parts, and made 2, 6 and 9 finds. None lost a transfer or gave a wrong byte.
+Two models tested the first fixes for those, and made 10 finds, of which the fixes had caused four. Two more tested the next fixes and made 15, of which they had caused eight. Four fixes were then undone, in whole or in part.
+
+[The bugs](bugs/README.md#after-030) have their own entries. These finds are told under other names:
 
 | Find | Entry |
 |---|---|
@@ -20,6 +23,10 @@ Five models tested the next fixes, and made 18 finds: three in marks and office,
 | After `mode active --application`, another application's requests stayed held for 18 to 22 s | [A trial left holds](bugs/trial-leaves-holds.md) |
 | A hooked worker with no service switched `service_log` off, so the agent heard of none of 50 MB | [It counted as a server](bugs/worker-without-service-counts-as-hooked.md) |
 | With no inodes in `/run`, no hook connected and `/health` was ok | [`/health` missed it](bugs/health-misses-unwritable-door.md) |
+| Three ways in which an outage or a second address misled a host with two cards | [Renumbered hosts](bugs/failed-look-renumbers-host.md) |
+| A stage that was run again cost its tenant nothing, and a second read with no reading ahead escaped the rules | [A self-join](bugs/self-join-escapes-job-rules.md) |
+| A rename by a reboot kept the old transfers | [A renamed host](bugs/renamed-host-counts-twice.md) |
+| A restarted agent dropped unwritten blocks | [The only good copy](bugs/drop-loses-unwritten-blocks.md) |
 
 ## Found right
 
@@ -42,6 +49,8 @@ Five models tested the next fixes, and made 18 finds: three in marks and office,
 | A rolling upgrade from 0.3.0, a step back, a second upgrade and a lost log, with shut-outs, voidings and both releases' tokens | 28 of 28 checks |
 | A silent relay, and a leader that woke | Four relays were left within 552 ms. Eight leaders were neither ready nor `complete` |
 | A reporter's port down, gone and back, its pause, and eight failovers | Right |
+| 39.6 million live transfers, with a wiped follower, a killed and a paused leader, and a restart of all | The exact count on all three each time |
+| Relays under 53 faults, with agents of 0.3.0 mixed in | Right |
 
 ### The connectors
 
@@ -56,6 +65,7 @@ Each was run once.
 - Attaching to loaded DataNodes and ShuffleHandlers of Hadoop 3.1 to 3.4.
 - Hive with Tez's asynchronous HTTP by itself, and with `max.connections`.
 - Broadcasts, sequential readers and HDFS scans beside a shuffle, and a reducers' host that was cut off for 115 s.
+- HDFS with Kerberos and SASL's privacy, and Spark 3.5's service with Log4j 1 and no hook.
 
 ### The operator's tools
 
@@ -76,6 +86,8 @@ Each was run once.
 - `up` with Hadoop, a priority both ways round, and two equal tenants, which ended within 5%.
 - The range of the time saved on a spindle: 17 to 270 s, for 32 s measured.
 - 94 ways of saving an event log, `yarn-site.xml` and `controller.yaml`.
+- A restore of 391,000 runs, which took 63 s. `doctor`'s fixes for switches, reporters of either release, Btrfs, and the demo.
+- The six wrong answers of the lab's pages, by Chromium's rendered text.
 
 ### The record of clients' requests
 
@@ -90,6 +102,16 @@ That tester's checker noticed 24 of 24 planted errors, and covers 21 promises, m
 Another model ran that checker at f8b1bdc5 with encryption, and at aa87e7a2 and 5c6ac8ad with joined hosts: 26,324 requests, 193,748 blocks and 113 faults. No block was wrong, but **the checker passed none of the three.**
 It named 18 failed Spark fetches. Five were of a fault of plain Spark 4 under TLS, eight came with deleted files, and five were not examined. The last run stalled for 40 s on the busy machine, and had a failover of 1.1 s.
 
+A third model made the checker trace each failure to a cause, which it excuses only if the same run's twin without Foreflow met it at the same server. That checker notices 49 of 49 planted errors, and covers about 30 promises, most in part. No whole job runs in it.
+The earlier 18 failures were not traced, but plain Spark showed the first two kinds too. That model's own records led to two finds. After their first fixes, a fourth model ran the checker unchanged at 3331e7c4:
+
+| Record | Requests | Blocks | Slowest failover | Verdict |
+|---|---|---|---|---|
+| Joined hosts | 8,686 | 60,772 | 565 ms | **Failed** for eight fetches on one connection that was closed for a deleted file. Its request seems to have arrived after the deletion, where plain Spark closes too. That is inferred |
+| The same, with another seed | 8,960 | 65,892 | 878 ms | Passed |
+| TLS and marks | 7,476 | 51,675 | 696 ms | Passed |
+| The same, with another seed | 8,835 | 66,192 | 676 ms | **Failed** for [a file that stayed open](bugs/tls-hang-up-leaves-file-open.md) |
+
 ## Corrupt blocks
 
 [An earlier run](auditing-the-hook.md) had I/O errors and corrupt blocks, and its disk was blamed. One second of failed writes gave corrupt blocks and aborted jobs without Foreflow too: in 2 of 3 plain runs, and 2 of 2 hooked ones.
@@ -102,8 +124,6 @@ None of these has been shown to be a bug, or ruled out.
 
 | Lead | Evidence |
 |---|---|
-| A restore of 391,000 runs was unfinished after 300 s | Seen under heavy load |
-| Equal tenants got 800 MB against about 310, just after one's shuffle was deleted | Seen twice |
 | Several racks that rejoin at once may make the planner late. One takes it up to 51 ms | Read |
 | After a passing fault, a controller that was restarted again was not ready within 45 s | 5 of 21 times, four of them on an overloaded machine |
 | A leader's `live_transfers` was about 4,000 below what had been acknowledged, and exact at the end | 1 of 78 checks |
@@ -112,16 +132,20 @@ None of these has been shown to be a bug, or ruled out.
 | `HadoopIT`'s trickle took 31 s, where 18 are allowed. That was Hadoop 3.5 with no TLS, and the cause is not known | Seen once, on two cores of a busy machine. In 3,000 repeats on two cores, most with lapsed leases or a paused server, none took over 4.5 s. Signs of life do not depend on the hook's 30 s timer |
 | After a burst of 100,000 requests, running fetches can stay unmarked | Seen |
 | After a change of authority among controllers of two releases, a partly cut-off one led for 8 s | Seen twice |
-| The leader parses certificates for every question about the roster | Read |
-| Beyond 8,192 shuffles, a plan keeps the largest whatever their priority | Read |
 | Not all of thousands of slow readers count as marked: 1,897 of 2,003, and 3,501 of 6,000 | Seen twice |
-| With eight earlier holders of each number, a roster of 2,400 hosts may not fit the frame in which an agent gives it back | Read |
-| `handover.json` has no date, so a much later start may announce blocks that were read long ago | Read |
 | Beside Spark clients that got nearly three times as much, HDFS clients got a quarter less than without Foreflow | Seen once |
 | A leader on four cores handed over just after its first snapshot | Seen once. Two later runs had no election, but more lapses then |
 | Beside 2,000 slow readers, a cached fetch of 1 kB seemed to be held for 4 s | 3 of 6 runs |
 | With reducers, a tester's count of the ledger differed with no fault. Its checker is the likely cause | Seen |
 | With the site's certificates, a moved and renamed host did not restart to join again | Seen once |
+| With 39.6 million live transfers, new leaders handed over at least three times in 10 s | Seen, at loads of 70 to 180 |
+| With `maxChunksBeingTransferred` and `chunkFetchHandlerThreadsPercent`, 30 failed fetches could not be traced | Seen. Five came amid disks' errors or renames |
+| An absent agent's disk looks idle, so the planner may hurry its shuffle for two minutes | Read |
+| A shuffle that just fits the memory of two hosts took 6.3 s, against 3.9 without Foreflow | Simulated |
+| `explain` does not take a name as `forecast` prints it, with `#` | Seen |
+| After skipped hourly runs, `forecast`'s warning names the wrong ones | Seen |
+| An empty `runs.txt` restores nothing, with no warning | Read |
+| `doctor` probes only the first far hosts, and no page says how to undo a switch's rules | Read |
 
 After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
 
@@ -129,11 +153,11 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 
 | Part | Not tried |
 |---|---|
-| The core | The limits of 8 and 48 MiB, exceptions in the planner, restoring large snapshots, and memory at 2,400 hosts |
-| The connectors | Kerberos, and Log4j 1 |
-| The operator's tools | Mixed releases of reporters, `doctor`'s fixes for switches, and Kubernetes with jobs |
+| The core | The limits of 8 and 48 MiB, memory at 2,400 hosts, and over 8,192 shuffles on real processes |
+| The connectors | A secured NodeManager |
+| The operator's tools | Kubernetes with jobs, and a silent KDC since its fix. No test holds `explain` to MapReduce's own record |
 | The long suites | Each has passed once since e1582b48, but not on one commit. `LargeStormIT` and `RandomNightsTest`'s long tests were not run |
-| The fixes | No second model has tested the fixes after 87c7ea47. Those to second reads, long blocks, pauses on ZFS, `verdict`, backups and the limit on a plan were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
+| The fixes | No second model has tested the fix for weekends. Those to pauses on ZFS, large rosters, `handover.json` and 0.3.0's shut-outs were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:
 

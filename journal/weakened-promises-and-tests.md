@@ -1,6 +1,6 @@
 # What became of the weakened promises and tests
 
-By release 0.3.0, each of these had been eased. [The known issues](../docs/known-issues.md) say what a user would see of the open ones.
+By release 0.3.0, each of these had been eased, unless its row says otherwise. [The known issues](../docs/known-issues.md) say what a user would see of the open ones.
 
 | Promise or test | Outcome |
 |---|---|
@@ -16,8 +16,9 @@ By release 0.3.0, each of these had been eased. [The known issues](../docs/known
 | `OneHotDiskTest` | [Restored](loosened-scheduler-tests.md) with 20 and 16 MB |
 | `QuietConnectionsTest` | [Restored](bugs/long-block-waits-behind-urgent-job.md) to 6 s. Several long blocks at once are **open** |
 | `KernelQueueTest` | [Restored](loosened-scheduler-tests.md) to 48 MB |
+| `DiskScansTest`, `DataNodeTest` | These were eased after 0.3.0. [Their earlier forms are back](loosened-scheduler-tests.md), and five are **open** |
 | `PlantedDelayTest` | Replaced by one as strict. The figure is a lower bound, which shows that the benchmark counts a planted round trip of 30 ms. Outputs are now announced before their reducers start, so an acknowledgement takes one trip. 60 would demand a slower product |
-| `SavingsTest` | As strict: it compares the printed range exactly, as before. The estimate is **open.** It [missed the factor of 2](what-was-saved.md) in three of four runs, so printing that range again would be untrue |
+| `SavingsTest` | As strict: it compares the printed range exactly, as before. The estimate is **open.** It [missed the factor of 2](what-was-saved.md) in three of four runs, so `night` prints a range only where the clock bears it out |
 | `CrowdIT`, and the test that `observe` changes nothing | Ported to the hook (af31cf15). `CrowdIT` is `long`, and the other is `FetchesIT.observingChangesNothingAndStillCounts` |
 | `bench storm` (288ea340) | Restored: reducers start with the storm. With 240 hosts and 40,000 fetches on four cores of a busy machine, the median went from 41 and 42 ms to 51 and 59. So figures that were measured with the lead of 300 ms are probably too low |
 | The judge of `experiments/closing-check` | [Read and made stricter](second-reading-of-tests.md#the-closing-checks-judge). **Open** for holds whose disk its witnesses cannot tell |
