@@ -11,6 +11,8 @@
 A first fix ended all of a connection's waits once one had been in vain. A model that tested it showed two faults. With 60 connections each waited in turn, and another application's fetches waited 91 s.
 And a second directory that was away for only 8 s had its fetches refused. Those now wait 11 s, and come.
 
+**Cost.** A fetch whose turn comes late waits less. One whose directory was moved away for 20 s is now refused at 16, as the known issues say of any such absence.
+
 **Still open.** An answer that waits keeps its place at the disk's gate, so others were held for 15 s at the idle disk. The hook could tell the agent that it is held back, but that signal also governs signs of life, and was not tried.
 Where the directory above keeps changing, each answer still waits its own 15 s.
 
