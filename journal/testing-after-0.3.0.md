@@ -14,6 +14,7 @@ Five models tested the next fixes, and made 18 finds: three in marks and office,
 
 Three more tested commit 4cb2564e, in the same three parts, and made 2, 6 and 9 finds. None lost a transfer or gave a wrong byte.
 Two models tested the first fixes for those, and made 10 finds, of which the fixes had caused four. Two more tested the next fixes and made 15, of which they had caused eight. Four fixes were then undone, in whole or in part.
+The last tested the mends of those, at 754f4849 and after, and made three finds, of which the mends had caused one.
 
 [The bugs](bugs/README.md#after-030) have their own entries. These finds are told under other names:
 
@@ -26,6 +27,9 @@ Two models tested the first fixes for those, and made 10 finds, of which the fix
 | Three ways in which an outage or a second address misled a host with two cards | [Renumbered hosts](bugs/failed-look-renumbers-host.md) |
 | A stage that was run again cost its tenant nothing, and a second read with no reading ahead escaped the rules | [A self-join](bugs/self-join-escapes-job-rules.md) |
 | A rename by a reboot kept the old transfers | [A renamed host](bugs/renamed-host-counts-twice.md) |
+| Two ways in which a deleted directory's wait harmed other fetches, and its shorter wait | [A deleted directory](bugs/deleted-directory-holds-fetches.md) |
+| A weekend set Monday's forecast | [One odd night](bugs/one-odd-night-sets-forecast.md) |
+| A failed observed night confirmed a saving | [A night that a failure cut short](bugs/failed-night-vouches-for-saving.md) |
 | A restarted agent dropped unwritten blocks | [The only good copy](bugs/drop-loses-unwritten-blocks.md) |
 
 ## Found right
@@ -145,6 +149,8 @@ None of these has been shown to be a bug, or ruled out.
 | `explain` does not take a name as `forecast` prints it, with `#` | Seen |
 | After skipped hourly runs, `forecast`'s warning names the wrong ones | Seen |
 | An empty `runs.txt` restores nothing, with no warning | Read |
+| `install` finds an authority's key missing only after it has changed the machine, if the settings give it another path | Seen once |
+| Weekly jobs with names like `pay Friday Jan 8` and `pay Thursday Jan 7` may be taken for one | Read |
 | `doctor` probes only the first far hosts, and no page says how to undo a switch's rules | Read |
 
 After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
@@ -156,8 +162,8 @@ After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back le
 | The core | The limits of 8 and 48 MiB, memory at 2,400 hosts, and over 8,192 shuffles on real processes |
 | The connectors | A secured NodeManager |
 | The operator's tools | Kubernetes with jobs, and a silent KDC since its fix. No test holds `explain` to MapReduce's own record |
-| The long suites | Each has passed once since e1582b48, but not on one commit. `LargeStormIT` and `RandomNightsTest`'s long tests were not run |
-| The fixes | No second model has tested the fix for weekends. Those to pauses on ZFS, large rosters, `handover.json` and 0.3.0's shut-outs were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
+| The long suites | They have passed, but not on one commit: `RunIT` and `ChurnIT` at 6d1f8a86, those with real frameworks and the hook's at 230e7419, and the others at 3331e7c4. `LargeStormIT` and `CrowdedCoresIT` have not run on an idle machine |
+| The fixes | The fix for weekends was only rerun. Those to pauses on ZFS, large rosters, `handover.json` and 0.3.0's shut-outs were only read. The changed units have not run under a real systemd, nor the changed chart under a kubelet |
 
 The earlier leads on controllers are settled in [the entry on passing faults](passing-faults.md). These were not followed up:
 
