@@ -14,6 +14,8 @@ public class Fetch {
         boolean waitsOnLeadersWord();
 
         boolean isBraked();
+
+        String explain();
     }
 
     private final Block block;
@@ -69,6 +71,11 @@ public class Fetch {
     /** Whether a controller wants it held even at an idle disk. */
     public final boolean isBraked() {
         return state != null && state.isBraked();
+    }
+
+    /** What it waits for, as a sentence for the log. */
+    public final String explain() {
+        return state == null ? "It is not scheduled" : state.explain();
     }
 
     /** The reducer's host, or {@link #UNKNOWN_HOST} if the topology does not list it. */

@@ -111,6 +111,11 @@ public final class ServedConnection {
         return Stream.concat(sent.stream(), held.stream());
     }
 
+    /** The first that the server has, and the first that is held. */
+    Stream<ServedFetch> firstFetches() {
+        return Stream.of(sent, held).filter(fetches -> !fetches.isEmpty()).map(ReferenceLinkedOpenHashSet::first);
+    }
+
     /** Returns whether it needs another tick. */
     boolean tick() {
         releaseOverdue();

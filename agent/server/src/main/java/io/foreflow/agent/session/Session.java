@@ -48,6 +48,7 @@ public final class Session {
     private final SchedulerNews news;
     private final Adapter adapter;
     private final FetchMeter meter;
+    private final LongWaits longWaits;
 
     /**
      * The longest that the event loop has kept a timer waiting, whether for its own work, a collection or a pause. Every lease
@@ -75,6 +76,7 @@ public final class Session {
         this.actions = new SchedulerActions(this, timers, cache);
         this.guard = new SchedulerGuard(newScheduler.apply(actions), () -> timers.execute(this::applyActivity));
         this.scheduler = guard.guarded;
+        this.longWaits = new LongWaits(scheduler, nowNanos);
         this.news = new SchedulerNews(this, scheduler, meter);
         this.adapter = newAdapter.apply(news);
     }
@@ -218,6 +220,7 @@ public final class Session {
             longestTurn.age(readClock());
             longestTurn.add(nowNanos - dueNanos);
             busy.removeIf(connection -> !connection.tick());
+            longWaits.look(busy, nowNanos).ifPresent(LOG::info);
             onTick.run();
 
             requestSettle();

@@ -81,6 +81,25 @@ class SessionTest {
         assertThat(session.longestTurnNanos()).isZero();
     }
 
+    @Test
+    void aFetchThatHasWaitedTenSecondsIsExplainedOnceInTenSeconds() {
+        LongWaits waits = new LongWaits(session.scheduler(), timers.nanoTime());
+        ask(7);
+        timers.passMillis(9000);
+        ask(8);
+        assertThat(waits.look(session.busy, timers.nanoTime())).isEmpty();
+
+        timers.passMillis(2000);
+        assertThat(waits.look(session.busy, timers.nanoTime()).orElseThrow())
+                .startsWith("A fetch has waited 11 s: 0 kB of partition 7 of app/0, for host 1. It is released and ")
+                .contains("Its disk 0 ");
+
+        timers.passMillis(9000);
+        assertThat(waits.look(session.busy, timers.nanoTime())).isEmpty();
+        timers.passMillis(1000);
+        assertThat(waits.look(session.busy, timers.nanoTime()).orElseThrow()).startsWith("A fetch has waited 21 s");
+    }
+
     private ServedStream ask(int partition) {
         ServedStream stream = new ServedStream(
                 new ServedConnection(session, 1, steering -> steerings++),

@@ -3,6 +3,7 @@ package io.foreflow.agent.scheduler.requests;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.inventory.BlockRequest;
 import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** One fetch, from its arrival to its end. Only {@link Requests} changes it. */
@@ -79,6 +80,20 @@ public final class Request extends BlockRequest {
     @Override
     protected boolean waitsForTurn() {
         return !isReleased && stage == Stage.MISSING;
+    }
+
+    @Override
+    public String explain() {
+        return "It is %s and %s, with rank %d%s, and its connection has %d kB left to send%s"
+                .formatted(
+                        isReleased ? "released" : "held",
+                        stage == Stage.MISSING
+                                ? "not yet read"
+                                : stage.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                        course.rank,
+                        course.braked ? " under the brake" : "",
+                        socket.owedBytes / 1000,
+                        socket.isHeldBack ? " to a slow reader" : "");
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.foreflow.lab.spark.night;
 
+import static java.util.Map.entry;
+
 import io.foreflow.lab.spark.realkernel.JobMeter;
 import java.io.IOException;
 import java.io.Serializable;
@@ -41,21 +43,20 @@ public final class FetchTimes implements SparkPlugin {
     /** @param failure why its first block to fail did so, or "" */
     record Fetch(long fromMillis, long toMillis, String failure) implements Serializable {}
 
-    private record Report(@Nullable String job, Fetch fetch) implements Serializable {}
+    private record Report(@Nullable String job, long task, String host, String block, Fetch fetch)
+            implements Serializable {}
 
     static List<Map<String, Object>> of(String job) {
         return REPORTS.stream()
                 .filter(report -> job.equals(report.job()))
-                .map(Report::fetch)
-                .map(fetch -> Map.<String, Object>of(
-                        "from_ms",
-                        fetch.fromMillis(),
-                        "to_ms",
-                        fetch.toMillis(),
-                        "failed",
-                        !fetch.failure().isEmpty(),
-                        "failure",
-                        fetch.failure()))
+                .map(report -> Map.<String, Object>ofEntries(
+                        entry("task", report.task()),
+                        entry("host", report.host()),
+                        entry("block", report.block()),
+                        entry("from_ms", report.fetch().fromMillis()),
+                        entry("to_ms", report.fetch().toMillis()),
+                        entry("failed", !report.fetch().failure().isEmpty()),
+                        entry("failure", report.fetch().failure())))
                 .toList();
     }
 
@@ -106,7 +107,8 @@ public final class FetchTimes implements SparkPlugin {
                 BlockFetchingListener listener,
                 DownloadFileManager files) {
             String job = TaskContext.get().getLocalProperty(JobMeter.GROUP);
-            Consumer<Fetch> report = fetch -> send(new Report(job, fetch));
+            long task = TaskContext.get().taskAttemptId();
+            Consumer<Fetch> report = fetch -> send(new Report(job, task, host, blocks[0], fetch));
             client.fetchBlocks(
                     host, port, executor, blocks, new Timer(listener, blocks.length, new SystemClock(), report), files);
         }

@@ -32,6 +32,9 @@ public final class JobMeter extends SparkListener {
 
     private final Map<List<Integer>, List<Map<String, Object>>> tasksByAttempt = new HashMap<>();
 
+    /** Those that failed or were killed. */
+    private final List<Map<String, Object>> lostTasks = new ArrayList<>();
+
     private int failedTasks;
     private int speculativeTasks;
 
@@ -61,6 +64,15 @@ public final class JobMeter extends SparkListener {
         }
         if (end.taskInfo().speculative()) {
             speculativeTasks++;
+        }
+        if (!end.taskInfo().successful()) {
+            lostTasks.add(Map.ofEntries(
+                    entry("id", end.taskInfo().taskId()),
+                    entry("stage", end.stageId()),
+                    entry("host", end.taskInfo().host()),
+                    entry("from_ms", end.taskInfo().launchTime()),
+                    entry("to_ms", end.taskInfo().finishTime()),
+                    entry("reason", end.reason().getClass().getSimpleName())));
         }
         if (end.taskInfo().failed()) {
             failedTasks++;
@@ -94,6 +106,8 @@ public final class JobMeter extends SparkListener {
         StageInfo stage = completed.stageInfo();
         if (stageIds.contains(stage.stageId()) && stage.submissionTime().isDefined()) {
             Map<String, Object> counts = new HashMap<>(sumsOf(stage.stageId(), stage.attemptNumber()));
+            counts.put("id", stage.stageId());
+            counts.put("attempt", stage.attemptNumber());
             counts.put("tasks", stage.numTasks());
             counts.put("done", List.copyOf(tasksOf(stage.stageId(), stage.attemptNumber())));
             counts.put("from_ms", stage.submissionTime().get());
@@ -130,6 +144,8 @@ public final class JobMeter extends SparkListener {
                 failedTasks,
                 "speculative_tasks",
                 speculativeTasks,
+                "lost_tasks",
+                List.copyOf(lostTasks),
                 "stages",
                 List.copyOf(stages));
     }
