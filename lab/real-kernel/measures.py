@@ -11,6 +11,7 @@ MEMORY_TOLERANCE = 0.1
 LATENESS_MAX = 0.5
 # Events after which Spark rightly runs tasks again.
 FAIL_TASKS = ("crash", "killed-executor", "stalled-disk")
+SCHEDULER_FAILURE = "The scheduler has failed"
 BLOCK_SIZES = {"under 40 kB": 40e3, "to 200 kB": 200e3, "to 1 MB": 1e6, "larger": float("inf")}
 
 
@@ -72,6 +73,8 @@ def find_faults(record, spans, seconds):
             faults.append("an agent did not answer")
         elif record["has_hook"] and not all(agent["hooks"] for agent in agents):
             faults.append("an agent had no hook")
+    if any(SCHEDULER_FAILURE in line["text"] for host in hosts for line in host.get("agent_log", [])):
+        faults.append("a scheduler failed")
     return faults
 
 

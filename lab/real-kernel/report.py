@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import mean, median
 
+import slow_fetches
 import time_table
 from bounds import total
 from conditions import Event
@@ -90,6 +91,7 @@ def describe(record):
     faults = f"\n  FAULTS: {', '.join(figures['faults'])}" if figures["faults"] else ""
     seeks = "".join(list_seeks(record["hosts"]))
     failures = "".join(list_failed_fetches(record["jobs"]))
+    failures += "".join(f"\n  {line}" for line in slow_fetches.lines(record))
     return f"{name_work(record)} {record['contender']}{known}: {text}{site}{seeks}{failures}{faults}"
 
 

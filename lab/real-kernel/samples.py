@@ -60,6 +60,7 @@ class Sampler(threading.Thread):
         own_mb, own_cpu_s = usage(self.agents)
         self.agents_mb[self.place] = own_mb
         disks = [[int(n) for n in (device / "stat").read_text().split()] for device in self.disks.devices]
+        free = [round(space.f_bavail / space.f_blocks, 3) for space in map(os.statvfs, self.disks.mounts)]
         self.samples.append({
             "ms": now_ms(),
             "allowed_mb": allowed_mb,
@@ -75,6 +76,7 @@ class Sampler(threading.Thread):
             "written_bytes": sum(disk[6] for disk in disks) * 512,
             "busy_ms": sum(disk[9] for disk in disks) // len(disks),
             "each_busy_ms": [disk[9] for disk in disks],
-            "least_free": min(space.f_bavail / space.f_blocks for space in map(os.statvfs, self.disks.mounts)),
+            "least_free": min(free),
+            "each_free": free,
             "sent_bytes": sent_bytes(),
         } | count_ticks(self.cores))

@@ -123,6 +123,11 @@ class MeasuresTest(unittest.TestCase):
         record["hosts"] = [host() | {"agent": {"hooks": hooks}} for hooks in (1, 0)]
         self.assertEqual(measure(record)["faults"], ["an agent had no hook"])
 
+    def test_a_scheduler_that_failed_and_let_fetches_pass_is_a_fault(self):
+        for text, faults in ("A fetch has waited", []), ("The scheduler has failed, so", ["a scheduler failed"]):
+            record = night() | {"hosts": [host() | {"agent_log": [{"text": text}]}]}
+            self.assertEqual(measure(record)["faults"], faults)
+
     def test_silence_on_the_wire_does_not_pass_for_encryption(self):
         record = night() | {"settings": {"spark.network.crypto.enabled": "true"}}
         self.assertEqual(measure(record)["faults"], [])
