@@ -15,7 +15,7 @@ from http.client import HTTPSConnection
 
 from memory import kill_descendants
 from namespaces import shell
-from programs import AS_SPARK, KIT, SPARK_USER
+from programs import AS_SPARK, KIT, SPARK_USER, on_cores
 from spark import SERVICE_PORT
 
 STATUS_PORT = 7612
@@ -93,8 +93,11 @@ class Agents:
         return links | {"hosts": hosts} | nest(self.run.settings("topology."))
 
     @contextmanager
-    def steering_routers(self):
-        """Gives each leaf what `foreflow rules` prints, and reports every router's counters to the controller."""
+    def steering(self, routers):
+        """Gives each leaf what `foreflow rules` prints, and yields the process that reports the routers' counters."""
+        if not (self.is_steering and routers.names):
+            yield None
+            return
         fabric, home = self.options.fabric, self.programs.home
 
         def set_up(leaf):
@@ -103,19 +106,23 @@ class Agents:
             shell(subprocess.check_output(rules, env=self.programs.environment, text=True), leaf)
 
         reporter = [self.command, "reporter"]
-        for router, ports in fabric.ports().items():
-            settings = {"name": router, "namespace": router, "ports": ports, "topology": "topology.yaml",
-                        "controllers": [f"{self.options.master}:7600"], "tls": self.certify(router)}
+        for router in routers.names:
+            settings = {"name": router, "namespace": router, "ports": fabric.ports()[router],
+                        "topology": "topology.yaml", "controllers": [f"{self.options.master}:7600"],
+                        "tls": self.certify(router)}
             (home / f"{router}.yaml").write_text(json.dumps(settings))
             reporter += ["--config", home / f"{router}.yaml"]
+        # It is no part of the host that keeps the routers, so it takes neither that host's cores nor its cable.
+        spare_cores = self.options.rig_cores if self.options.name != self.options.master else None
+        apart = [*on_cores(spare_cores), "ip", "netns", "exec", routers.names[0]]
         try:
             # Only root may look into another namespace.
-            with self.programs.running("reporter", ["--reuid=root"], reporter) as process:
+            with self.programs.running("reporter", ["--reuid=root"], reporter, apart) as process:
                 with ThreadPoolExecutor() as threads:
-                    list(threads.map(set_up, fabric.leaves))
+                    list(threads.map(set_up, routers.leaves))
                 yield process
         finally:
-            for leaf in fabric.leaves:
+            for leaf in routers.leaves:
                 shell("nft add table inet foreflow_paths\nnft delete table inet foreflow_paths", leaf)
 
     @contextmanager

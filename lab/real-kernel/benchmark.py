@@ -71,7 +71,7 @@ def parse_options():
     options.cores = options.rig_cores = None  # Those of this host's programs and of its spindles, if not all.
     options.allowances = Allowances(options.workers if options.hosts else [options.name])
     site = options.conditions
-    options.fabric = site and Fabric(site, options.master, options.workers)
+    options.fabric = site and Fabric(site, options.master, options.workers, is_spread=not options.hosts)
     options.racks = dict(zip(options.workers, options.fabric.racks)) if site else {}
     return options
 
@@ -126,7 +126,7 @@ def play(options):
 
 def play_through_tunnels(options):
     cores = sorted(os.sched_getaffinity(0))
-    if len(cores) > CORES and not options.shared:
+    if len(cores) > CORES and options.name != options.master and not options.shared:
         options.cores, options.rig_cores = cores[:CORES], cores[CORES:]
     options.fabric.join(options.name, options.scratch)
     try:

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from conditions import Disk
-from programs import KIT, SPARK_USER
+from programs import KIT, SPARK_USER, on_cores
 
 SPINDLE_MB_S = 150
 # Nothing need wait for the spindles while tables are loaded and answers are checked.
@@ -31,8 +31,7 @@ def device_of(directory):
 
 def make_spindle(directory, size_mb, disk, options):
     settings = disk.firmware | {"flash": int(disk.kind == "flash")}
-    cores = ["taskset", "-c", ",".join(map(str, options.rig_cores))] if options.rig_cores else []
-    up = [*cores, KIT / "spindle/device.sh", "up", directory, f"{size_mb}M", *options.firmware]
+    up = [*on_cores(options.rig_cores), KIT / "spindle/device.sh", "up", directory, f"{size_mb}M", *options.firmware]
     up += [f"{name}={value}" for name, value in settings.items()]
     # In a session of its own, or a signal to the benchmark's group would end it while it is mounted.
     made = subprocess.run(up, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, start_new_session=True)

@@ -1,10 +1,10 @@
 """A leaf-spine network of Linux routers, each in a network namespace. A port is named for what is at its other end."""
 
-import json
 import socket
 import subprocess
 import time
 from contextlib import contextmanager
+from itertools import cycle, product
 
 import namespaces
 from meeting import PORT as MEETING_PORT
@@ -43,12 +43,12 @@ table ip lab {
 END"""
 
 
+def rack_subnet(rack):
+    return f"10.{1 + rack}.0.0/16"
+
+
 def port(name, address):
     return f"ip address add {address}/24 dev {name}\nip link set {name} gso_max_size {SEGMENT_BYTES + 1000} up\n"
-
-
-def cable(near, near_port, far, far_port, mtu):
-    shell(f"ip -n {near} link add name {near_port} mtu {mtu} type veth peer name {far_port} mtu {mtu} netns {far}")
 
 
 def tunnel_mtu(remote):
@@ -87,9 +87,12 @@ def silence():
 
 
 class Fabric:
-    """The master has a link of its own to each leaf, with no limit. Its messages would wait too long in slow queues."""
+    """
+    The master has a link of its own to each router, with no limit. Its messages would wait too long in slow queues.
+    On separate machines each router is kept by one host's machine, and a cable between machines is a tunnel.
+    """
 
-    def __init__(self, conditions, master, workers):
+    def __init__(self, conditions, master, workers, is_spread=False):
         self.network = conditions.network
         self.master = master
         self.workers = workers
@@ -97,6 +100,16 @@ class Fabric:
         self.leaves = [f"leaf{rack}" for rack in range(conditions.racks)]
         self.spines = [f"spine{spine}" for spine in range(self.network.spines)]
         self.addresses = {master: MASTER_ADDRESS} | {name: f"{self.subnet(n)}.2" for n, name in enumerate(workers)}
+        self.keepers = self.spread_routers() if is_spread else dict.fromkeys(self.ports(), master)
+
+    def spread_routers(self):
+        """A leaf goes to its rack's first host, and the spines to the other machines in turn."""
+        firsts = [self.workers[self.racks.index(rack)] for rack in range(len(self.leaves))]
+        others = [name for name in [*self.workers, self.master] if name not in firsts]
+        return dict(zip(self.leaves, firsts)) | dict(zip(self.spines, cycle(others)))
+
+    def kept_by(self, host):
+        return [router for router, keeper in self.keepers.items() if keeper == host]
 
     def subnet(self, host):
         return f"10.{1 + self.racks[host]}.{host}"
@@ -105,6 +118,10 @@ class Fabric:
         """The leaf's end is .1, and the spine's .2."""
         return f"100.{64 + self.spines.index(spine)}.{self.leaves.index(leaf)}"
 
+    def master_subnet(self, router):
+        """The router's end is .1, and the master's .2."""
+        return f"10.0.{1 + list(self.ports()).index(router)}"
+
     def next_hops(self, leaf):
         return [f"{self.uplink_subnet(leaf, spine)}.2" for spine in self.spines]
 
@@ -112,93 +129,85 @@ class Fabric:
         """Each router's ports towards other routers, in order."""
         return dict.fromkeys(self.leaves, self.spines) | dict.fromkeys(self.spines, self.leaves)
 
-    def build_on_one_machine(self):
-        self.build_routers(MTU)
+    def cables(self):
+        """Each has two ends, and an end is a namespace and a port."""
         for host, name in enumerate(self.workers):
-            namespaces.add(name)
-            cable(name, "eth0", self.leaves[self.racks[host]], f"host{host}", MTU)
-            self.set_up_leaf_end(host)
-            self.set_up_host_end(host)
+            yield (name, "eth0"), (self.leaves[self.racks[host]], f"host{host}")
+        for leaf, spine in product(self.leaves, self.spines):
+            yield (leaf, spine), (spine, leaf)
+        for router in self.ports():
+            yield (router, "to-master"), (self.master, router)
+
+    def build_on_one_machine(self):
+        self.build([*self.addresses, *self.ports()], MTU, {})
 
     def join(self, name, scratch):
-        """On separate machines the master has the routers, and each worker's cable is a tunnel to it."""
+        """Makes this machine's host and routers."""
         machines = {host: socket.gethostbyname(host) for host in self.addresses}
+        machines |= {router: machines[keeper] for router, keeper in self.keepers.items()}
         namespaces.isolate(self.addresses, scratch)
-        if name == self.master:
-            self.build_routers(tunnel_mtu(machines[self.workers[0]]))
-            for host, worker in enumerate(self.workers):
-                tunnel(self.leaves[self.racks[host]], f"host{host}", host, machines[worker])
-                self.set_up_leaf_end(host)
-        else:
-            namespaces.add(name)
-            tunnel(name, "eth0", self.workers.index(name), machines[self.master])
-            self.set_up_host_end(self.workers.index(name))
+        another = self.workers[0] if name == self.master else self.master
+        self.build([name, *self.kept_by(name)], tunnel_mtu(machines[another]), machines)
         namespaces.enter(name)
 
     def leave(self, name):
         """The sockets of killed programs keep a namespace for two minutes, and its tunnels would block the next."""
         # The last meeting's answers may still be on their way.
         time.sleep(1)
-        if name == self.master:
-            for host, rack in enumerate(self.racks):
-                shell(f"ip link delete host{host}", self.leaves[rack])
-        else:
-            shell("ip link delete eth0", name)
+        here = [name, *self.kept_by(name)]
+        for ends in self.cables():
+            for namespace, device in [end for end in ends if end[0] in here][:1]:
+                shell(f"ip link delete dev {device}", namespace)
 
-    def build_routers(self, mtu):
-        for name in [self.master, *self.ports()]:
+    def build(self, here, mtu, machines):
+        """Makes the namespaces that are `here`. `machines` has the address at which each of the others is."""
+        for name in here:
             namespaces.add(name)
-        for router in self.ports():
-            shell(ROUTER_SETTINGS, router)
-        shell(f"ip address add {MASTER_ADDRESS}/32 dev lo", self.master)
+            if name in self.keepers:
+                shell(ROUTER_SETTINGS, name)
+        for number, ends in enumerate(self.cables()):
+            (near, near_port), (far, far_port) = sorted(ends, key=lambda end: end[0] not in here)
+            if far in here:
+                peer = f"peer name {far_port} mtu {mtu} netns {far}"
+                shell(f"ip -n {near} link add name {near_port} mtu {mtu} type veth {peer}")
+            elif near in here:
+                tunnel(near, near_port, number, machines[far])
+        for name in here:
+            shell("\n".join(self.routes(name)), name)
+
+    def routes(self, name):
+        """The commands that give a namespace its addresses and routes."""
+        if name == self.master:
+            yield f"ip address add {MASTER_ADDRESS}/32 dev lo"
+            for router in self.ports():
+                yield port(router, f"{self.master_subnet(router)}.2")
+            for rack, leaf in enumerate(self.leaves):
+                yield f"ip route add {rack_subnet(rack)} via {self.master_subnet(leaf)}.1 src {MASTER_ADDRESS} {TCP}"
+        elif name in self.workers:
+            subnet = self.subnet(self.workers.index(name))
+            yield port("eth0", f"{subnet}.2")
+            yield f"ip route add default via {subnet}.1 {TCP}"
+        else:
+            yield port("to-master", f"{self.master_subnet(name)}.1")
+            yield f"ip route add {MASTER_ADDRESS} via {self.master_subnet(name)}.2"
+            yield from self.leaf_routes(name) if name in self.leaves else self.spine_routes(name)
+
+    def leaf_routes(self, leaf):
+        for host in self.hosts_of(leaf):
+            yield port(f"host{host}", f"{self.subnet(host)}.1")
+        for spine in self.spines:
+            yield port(spine, f"{self.uplink_subnet(leaf, spine)}.1")
+        yield "ip route add 10.0.0.0/8 " + " ".join(f"nexthop via {hop}" for hop in self.next_hops(leaf))
+        yield COUNT_STEERED
+
+    def spine_routes(self, spine):
         for rack, leaf in enumerate(self.leaves):
-            hosts, link = f"10.{1 + rack}.0.0/16", f"10.0.{1 + rack}"
-            for spine in self.spines:
-                uplink = self.uplink_subnet(leaf, spine)
-                cable(leaf, spine, spine, leaf, mtu)
-                shell(port(spine, f"{uplink}.1"), leaf)
-                shell(port(leaf, f"{uplink}.2") + f"ip route add {hosts} via {uplink}.1", spine)
-            shell(COUNT_STEERED, leaf)
-            cable(leaf, "to-master", self.master, leaf, mtu)
-            route = f"ip route add {hosts} via {link}.1 src {MASTER_ADDRESS} {TCP}"
-            shell(port(leaf, f"{link}.2") + route, self.master)
-            hashed = " ".join(f"nexthop via {hop}" for hop in self.next_hops(leaf))
-            shell(port("to-master", f"{link}.1") + f"ip route add {MASTER_ADDRESS} via {link}.2\n"
-                  f"ip route add 10.0.0.0/8 {hashed}", leaf)
+            yield port(leaf, f"{self.uplink_subnet(leaf, spine)}.2")
+            yield f"ip route add {rack_subnet(rack)} via {self.uplink_subnet(leaf, spine)}.1"
 
-    def set_up_leaf_end(self, host):
-        shell(port(f"host{host}", f"{self.subnet(host)}.1"), self.leaves[self.racks[host]])
-
-    def set_up_host_end(self, host):
-        route = f"ip route add default via {self.subnet(host)}.1 {TCP}"
-        shell(port("eth0", f"{self.subnet(host)}.2") + route, self.workers[host])
+    def hosts_of(self, router):
+        return [host for host, rack in enumerate(self.racks) if router == self.leaves[rack]]
 
     def limit_host(self, is_timed):
         """A worker calls this for its own end of its cable."""
         shell(rate("eth0", self.network.nic_mbit_s if is_timed else UNLIMITED_MBIT_S, HOST_QUEUE_BYTES))
-
-    def limit_routers(self, is_timed):
-        for router, ports in self.ports().items():
-            hosts = [f"host{host}" for host, rack in enumerate(self.racks) if router == self.leaves[rack]]
-            rates = dict.fromkeys(ports, self.network.uplink_mbit_s) | dict.fromkeys(hosts, self.network.nic_mbit_s)
-            shell("".join(rate(name, rates[name] if is_timed else UNLIMITED_MBIT_S) for name in rates), router)
-
-    def set_uplink_speed(self, rack, spine, speed):
-        ends = self.leaves[rack], self.spines[spine]
-        for router, name in ends, ends[::-1]:
-            shell(rate(name, self.network.uplink_mbit_s * speed), router)
-
-    def steered_bytes(self):
-        listing = ["nft", "--json", "list", "counter", "ip", "lab", "steered"]
-        replies = [subprocess.check_output(["ip", "netns", "exec", leaf, *listing]) for leaf in self.leaves]
-        return sum(json.loads(reply)["nftables"][-1]["counter"]["bytes"] for reply in replies)
-
-    def counters(self):
-        """The bytes that each uplink has carried each way, the packets that it has dropped, and the bytes steered."""
-        counters = {"steered_bytes": self.steered_bytes(), "drops": 0}
-        for router, ports in self.ports().items():
-            for queue in json.loads(subprocess.check_output(["tc", "-n", router, "-s", "-j", "qdisc", "show"])):
-                if queue["dev"] in ports:
-                    counters[f"{router}>{queue['dev']}"] = queue["bytes"]
-                    counters["drops"] += queue["drops"]
-        return counters

@@ -5,12 +5,9 @@ import socket
 import threading
 from contextlib import ExitStack
 from dataclasses import asdict
-from functools import partial
 
 import report
 from agents import Agents
-from disks import difference
-from events import Speed, Timeline
 from hdfs import Hdfs
 from history import Listing
 from meeting import Chair
@@ -18,6 +15,7 @@ from night import Night
 from night_data import NightData
 from processor_time import ProcessorTime
 from programs import CORES, Programs, await_true, kill_group
+from routers import Routers, add_up
 from shuffle_jobs import ShuffleJobs
 from spark import cluster
 from works import Mishap
@@ -40,15 +38,9 @@ def lead(options, stack):
         workers.meet("stopped")
 
 
-def uplink_timeline(fabric, events):
-    events = [event for event in events if event.kind == "weak-uplink"]
-    speeds = {(e.rack, e.spine): Speed(partial(fabric.set_uplink_speed, e.rack, e.spine)) for e in events}
-    return Timeline(events, lambda event: speeds[event.rack, event.spine].lowered(event.speed))
-
-
 def conduct(run, programs, data, workers, running, loads_tables):
     options = programs.options
-    fabric = options.fabric
+    routers = Routers(options.fabric, options.name)
     agents = Agents(programs, run)
     spark = cluster(programs, run, [programs.tmp], agents)
     listing = Listing(programs.home, run, options.results)
@@ -64,7 +56,7 @@ def conduct(run, programs, data, workers, running, loads_tables):
         await_true(lambda: agents.status("/health"), "the controller")
     spark.await_master()
     workers.meet("masters are up")
-    reporter = running.enter_context(agents.steering_routers()) if agents.is_steering else None
+    reporter = running.enter_context(agents.steering(routers))
     if loads_tables:
         workers.meet("data nodes are up")
         data.load(hdfs, run.work)
@@ -79,11 +71,10 @@ def conduct(run, programs, data, workers, running, loads_tables):
     workers.meet("warm")
     workers.meet("synced")
 
-    if fabric:
-        fabric.limit_routers(is_timed=True)
-    before = fabric.counters() if fabric else {}
+    routers.limit(is_timed=True)
+    before = routers.counters()
     events = options.conditions.draw_events(run.work.seed) if options.conditions else []
-    timeline = uplink_timeline(fabric, events)
+    timeline = routers.timeline(events)
     processor = ProcessorTime(options.cores)
     timed = running.enter_context(ExitStack())
 
@@ -101,19 +92,17 @@ def conduct(run, programs, data, workers, running, loads_tables):
     jobs.run(on_timing)
     workers.meet("over")
     timed.close()
-    uplinks = difference(fabric.counters(), before) if fabric else {}
-    if fabric:
-        fabric.limit_routers(is_timed=False)
+    own_routers = routers.measure(before, timeline, reporter)
+    routers.limit(is_timed=False)
 
     hosts = sorted(workers.meet("measured"), key=lambda host: options.workers.index(host["name"]))
-    record = {
+    fabric = add_up([own_routers, *(host.pop("routers") for host in hosts)])
+    record = fabric | {
         "work": run.name,
         "contender": run.contender.name,
         "conditions": options.conditions and asdict(options.conditions),
         "planned_events": list(map(asdict, events)),
-        "events": timeline.happened + [event for host in hosts for event in host.pop("events")],
-        "uplinks": uplinks,
-        "has_lost_reporter": bool(reporter) and reporter.poll() is not None,
+        "events": fabric["events"] + [event for host in hosts for event in host.pop("events")],
         "settings": run.settings(""),
         "has_hook": bool(agents.hook_options()),
         "has_agents": run.contender.has_agents,

@@ -8,13 +8,21 @@ PORT = 7070
 CONNECT_LIMIT_S = 300
 
 
+def open_link(connection):
+    """It fails after a minute and a half of silence, since a machine that stops takes its routers with it."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT:
+        connection.setsockopt(socket.IPPROTO_TCP, option, 9)
+    return connection.makefile("rw")
+
+
 class Chair:
     """The master's end."""
 
     def __init__(self, address, workers):
         with socket.create_server((address, PORT)) as server:
             server.settimeout(CONNECT_LIMIT_S)
-            self.links = [server.accept()[0].makefile("rw") for _ in range(workers)]
+            self.links = [open_link(server.accept()[0]) for _ in range(workers)]
         self.met_at = time.monotonic()
         self.steps_s = {}  # How long it last took to come to each step from the one before.
 
@@ -40,7 +48,7 @@ class Member:
         deadline = time.monotonic() + CONNECT_LIMIT_S
         while True:
             try:
-                self.link = socket.create_connection((master, PORT)).makefile("rw")
+                self.link = open_link(socket.create_connection((master, PORT)))
                 return
             except OSError:
                 if time.monotonic() > deadline:

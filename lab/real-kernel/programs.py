@@ -36,6 +36,11 @@ def is_listening(host, port):
         return probe.connect_ex((host, port)) == 0
 
 
+def on_cores(cores):
+    """What to put before a command to keep it on those cores, if any are given."""
+    return ["taskset", "-c", ",".join(map(str, cores))] if cores else []
+
+
 def kill_group(leader):
     """Returns whether any of the group was left."""
     with suppress(ProcessLookupError):
@@ -66,7 +71,7 @@ class Programs:
     @contextmanager
     def running(self, log, user, command, within=(), **pipes):
         """`within` is a command that runs as root, and then runs the rest."""
-        cores = ["taskset", "-c", ",".join(map(str, self.options.cores))] if self.options.cores else []
+        cores = on_cores(self.options.cores)
         with open(self.home / f"{log}.log", "a") as output:
             process = subprocess.Popen(
                 list(map(str, [*cores, *within, "setpriv", *user, "--regid=nogroup", "--clear-groups", *command])),

@@ -17,6 +17,7 @@ from memory import Ballast
 from night import executors
 from processor_time import ProcessorTime
 from programs import Programs, await_true, kill_group, now_ms
+from routers import Routers
 from samples import Sampler
 from seeks import Attribution
 from spark import cluster
@@ -73,8 +74,9 @@ def strike(mishap, agent, servers, is_last_worker):
     return now_ms() if lost else None
 
 
-def limit_hardware(options, disks, is_timed):
+def limit_hardware(options, disks, routers, is_timed):
     disks.limit(is_timed)
+    routers.limit(is_timed)
     if options.fabric:
         options.fabric.limit_host(is_timed)
 
@@ -96,11 +98,13 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables):
     spark = cluster(programs, run, disks.for_spark, agents)
     hdfs = Hdfs(programs, run, disks.for_hdfs) if run.work.is_night else None
     host = Host(programs, disks, hdfs)
+    routers = Routers(options.fabric, options.name)
 
     def start(launch, *arguments):
         return running.enter_context(host.serving(partial(launch, *arguments)))
 
     master.meet("masters are up")
+    reporter = running.enter_context(agents.steering(routers))
     servers = [start(hdfs.data_node, agents.hook_options())] if hdfs else []
     if loads_tables:
         hdfs.await_data_node()
@@ -124,7 +128,7 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables):
         master.meet("warm")
     disks.sync()
     master.meet("synced")
-    limit_hardware(options, disks, is_timed=True)
+    limit_hardware(options, disks, routers, is_timed=True)
     if ballast and run.work.memory_mb:
         # Every run begins with the same empty cache, whatever ran before it.
         Path("/proc/sys/vm/drop_caches").write_text("1")
@@ -132,23 +136,25 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables):
         await_true(lambda: ballast.is_settled, "the memory to be taken")
     sampler.samples = []
     attribution = running.enter_context(Attribution(disks.spindles if options.attribute else []))
-    before = disks.counters()
+    before, routers_before = disks.counters(), routers.counters()
     master.meet("ready")
     master.meet("timing")
     lost_ms = None
-    events = [event for event in site.draw_events(run.work.seed) if event.host == number] if site else []
+    events = site.draw_events(run.work.seed) if site else []
+    timeline = Timeline([event for event in events if event.host == number], host.impose, host.over)
     processor = ProcessorTime(options.cores, disks.servers(), counts_kernel=is_first(options))
-    with processor, Timeline(events, host.impose, host.over) as timeline:
+    with processor, timeline, routers.timeline(events) as uplink_timeline:
         if run.work.mishap:
             time.sleep(run.work.mishap_at_s)
             lost_ms = strike(run.work.mishap, sampler.agent, servers, options.name == options.workers[-1])
         master.meet("over")
 
     each_disk = list(map(difference, disks.counters(), before))
+    own_routers = routers.measure(routers_before, uplink_timeline, reporter)
     seeks = attribution.finish()
     time.sleep(0.3)
     samples = list(sampler.samples)
-    limit_hardware(options, disks, is_timed=False)
+    limit_hardware(options, disks, routers, is_timed=False)
     if sampler.agent and host.has_returned and not host.is_down:
         await_true(lambda: agents.status("/health" if spark.has_service else "/api/status"), "the agent to return")
     agent = json.loads(agents.status("/api/status") or "null")
@@ -159,6 +165,7 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables):
         "samples": samples,
         "spindles": {name: sum(disk[name] for disk in each_disk) for name in each_disk[0]} if each_disk else {},
         "disks": each_disk,
+        "routers": own_routers,
         "processor": processor.result(),
         "wire": wire,
         "agent": agent,

@@ -14,15 +14,16 @@ import fabric
 import namespaces
 from conditions import find, load
 from disks import difference
+from routers import Routers
 
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
 ENVIRONMENT = {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin", "PYTHONPATH": str(Path(fabric.__file__).parent)}
 PORT, CONNECTIONS, SENT_BYTES = 5000, 100, 4000
 
 
-def send(network, sender, receiver, connections=CONNECTIONS):
+def send(routers, sender, receiver, connections=CONNECTIONS):
     """Returns the uplinks that carried it."""
-    before = network.counters()
+    before = routers.counters()
     namespaces.enter(receiver)
     with socket.create_server((receiver, PORT)) as server:
         namespaces.enter(sender)
@@ -30,7 +31,7 @@ def send(network, sender, receiver, connections=CONNECTIONS):
             with socket.create_connection((receiver, PORT), 30) as client, server.accept()[0] as served:
                 client.sendall(bytes(SENT_BYTES))
                 served.recv(SENT_BYTES, socket.MSG_WAITALL)
-    return {link: size for link, size in difference(network.counters(), before).items() if size >= SENT_BYTES}
+    return {link: size for link, size in difference(routers.counters(), before).items() if size >= SENT_BYTES}
 
 
 def connect_to_closed_port(host):
@@ -49,12 +50,13 @@ def observe(scratch):
     network = fabric.Fabric(load(find("healthy")), "master", [f"worker{number}" for number in range(6)])
     namespaces.isolate(network.addresses, scratch)
     network.build_on_one_machine()
-    network.limit_routers(is_timed=True)
-    network.set_uplink_speed(1, 2, 0.25)
+    routers = Routers(network, "master")
+    routers.limit(is_timed=True)
+    routers.set_uplink_speed(1, 2, 0.25)
     seen = {"rates": {router: rates_mbit_s(router) for router in ("leaf1", "spine2")}}
-    seen["in a rack"] = send(network, "worker0", "worker1", 5)
-    seen["from the master"] = send(network, "master", "worker4", 5)
-    seen["between racks"] = send(network, "worker0", "worker5")
+    seen["in a rack"] = send(routers, "worker0", "worker1", 5)
+    seen["from the master"] = send(routers, "master", "worker4", 5)
+    seen["between racks"] = send(routers, "worker0", "worker5")
     namespaces.enter("worker3")
     with fabric.silence():
         namespaces.enter("worker0")
