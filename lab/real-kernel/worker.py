@@ -20,6 +20,7 @@ from programs import Programs, await_true, kill_group, now_ms
 from routers import Routers
 from samples import Sampler
 from seeks import Attribution
+from slow_fetches import read_agent_log
 from spark import cluster
 from wire import Wiretap
 from works import Mishap
@@ -169,6 +170,7 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables):
         "processor": processor.result(),
         "wire": wire,
         "agent": agent,
+        "agent_log": read_agent_log(programs.home / "agent.log"),
         "seeks": seeks,
         "lost_ms": lost_ms,
         "is_down": host.is_down,
