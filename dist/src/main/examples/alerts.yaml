@@ -2,6 +2,32 @@
 groups:
   - name: foreflow
     rules:
+      - alert: ForeflowNightLate
+        expr: max(foreflow_forecast_night_overrun_seconds) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The night is expected to end {{ $value | humanizeDuration }} after its deadline."
+          description: >-
+            {{ range query "foreflow_forecast_critical_job" }}It waits for {{ .Labels.name }}, which is {{ .Labels.state }}. {{ end -}}
+            'foreflow forecast' gives the chain of jobs, and 'foreflow night' what has made it late so far.
+
+      - alert: ForeflowDeadlineAtRisk
+        expr: max by (name) (foreflow_forecast_job_overrun_seconds) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.name }} is not expected to meet its deadline."
+          description: "'foreflow forecast' says when it is due, and when it is expected to end."
+
+      - alert: ForeflowJobFailed
+        expr: max by (name, id) (foreflow_forecast_job_failed) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.name }} has failed, as {{ $labels.id }}."
+          description: It is one of the night's jobs, and has not been submitted again. Read that application's log.
+
       - alert: ForeflowNodeDown
         expr: up{job="foreflow"} == 0
         for: 1m

@@ -11,7 +11,15 @@ final class ClockTimes {
     private static final DateTimeFormatter MOMENT =
             DateTimeFormatter.ofPattern("EEE HH:mm:ss", Locale.ROOT).withZone(ZoneId.systemDefault());
 
+    private static final DateTimeFormatter DATED =
+            DateTimeFormatter.ofPattern("EEE yyyy-MM-dd HH:mm:ss", Locale.ROOT).withZone(ZoneId.systemDefault());
+
     private ClockTimes() {}
+
+    /** As {@link #moment}, with the date. */
+    static String dated(long millis) {
+        return DATED.format(Instant.ofEpochMilli(millis));
+    }
 
     /** In this machine's time zone. */
     static String moment(long millis) {

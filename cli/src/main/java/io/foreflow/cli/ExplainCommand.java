@@ -44,6 +44,9 @@ final class ExplainCommand implements Callable<Integer> {
     @Mixin
     private LeaderOptions leader;
 
+    @Mixin
+    private JsonOption json;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<ShuffleStory> found = leader.get(
@@ -61,12 +64,15 @@ final class ExplainCommand implements Callable<Integer> {
                     + ", since agents have reported " + runs.size() + " run(s) that match");
         }
         List<ShuffleStory> stories = runs.get(back);
+        if (json.printIfWanted(stories)) {
+            return 0;
+        }
         if (runs.size() > 1) {
             System.out.println(Names.masked(
                     "This is %s, first seen on %s. For one of the %d other run(s) that match, give its id or --back N."
                             .formatted(
                                     JobAccount.applicationIdOf(stories.get(0)),
-                                    ClockTimes.moment(JobAccount.firstSeenMillis(stories)),
+                                    ClockTimes.dated(JobAccount.firstSeenMillis(stories)),
                                     runs.size() - 1),
                     '?'));
         }

@@ -14,15 +14,35 @@ import picocli.CommandLine.Mixin;
 /** {@code foreflow forecast}. */
 @Command(
         name = "forecast",
-        description = "Say when tonight's jobs will end, what decides it, and which deadlines are at risk.")
+        description = "Say when tonight's jobs will end, what decides it, and which deadlines are at risk.",
+        footer = "Exits with 4 if a job has failed or a deadline is expected to be missed, and with 3 if one may be.")
 final class ForecastCommand implements Callable<Integer> {
+    private static final int AT_RISK = 3;
+    private static final int LATE_OR_FAILED = 4;
+
     @Mixin
     private LeaderOptions leader;
 
+    @Mixin
+    private JsonOption json;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        System.out.print(tell(leader.get("/api/forecast", new TypeReference<>() {})));
-        return 0;
+        Forecast forecast = leader.get("/api/forecast", new TypeReference<>() {});
+        if (!json.printIfWanted(forecast)) {
+            System.out.print(tell(forecast));
+        }
+        return exitStatus(forecast);
+    }
+
+    /** The shipped alerts fire on what gives {@link #LATE_OR_FAILED}. */
+    static int exitStatus(Forecast forecast) {
+        if (!forecast.failed().isEmpty()
+                || forecast.overrunSeconds() > 0
+                || forecast.atRisk().stream().anyMatch(job -> job.overrunSeconds() > 0)) {
+            return LATE_OR_FAILED;
+        }
+        return mayEndLate(forecast) || !forecast.atRisk().isEmpty() ? AT_RISK : 0;
     }
 
     static String tell(Forecast forecast) {
@@ -51,6 +71,7 @@ final class ForecastCommand implements Callable<Integer> {
                                 moment(forecast.earliestEndMillis()),
                                 moment(forecast.latestEndMillis()),
                                 forecast.nightsLearnt()));
+        text.append(tellDeadline(forecast));
         if (!forecast.resemblesEarlierNights()) {
             text.append(
                     "Many of tonight's jobs are new, or far from their usual order or size, so do not rely on this.\n");
@@ -60,6 +81,25 @@ final class ForecastCommand implements Callable<Integer> {
                 .forEach(job ->
                         text.append("  %s  %-7s  %s%n".formatted(moment(job.endMillis()), job.state(), job.job())));
         return text + warnings;
+    }
+
+    private static boolean mayEndLate(Forecast forecast) {
+        return !Double.isNaN(forecast.overrunSeconds()) && forecast.latestEndMillis() > forecast.deadlineMillis();
+    }
+
+    private static String tellDeadline(Forecast forecast) {
+        double seconds = forecast.overrunSeconds();
+        if (Double.isNaN(seconds)) {
+            return "";
+        }
+        String due = moment(forecast.deadlineMillis());
+        if (seconds > 0) {
+            return "LATE: That is %s after the night's deadline, %s.%n".formatted(ClockTimes.span(seconds), due);
+        }
+        return (mayEndLate(forecast)
+                        ? "AT RISK: That is %s before the night's deadline, %s, but the range goes beyond it.%n"
+                        : "That is %s before the night's deadline, %s.%n")
+                .formatted(ClockTimes.span(-seconds), due);
     }
 
     private static String tellRisk(Forecast.AtRisk job) {

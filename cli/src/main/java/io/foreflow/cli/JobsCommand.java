@@ -38,6 +38,9 @@ final class JobsCommand implements Callable<Integer> {
     @Mixin
     private LeaderOptions leader;
 
+    @Mixin
+    private JsonOption json;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (forget != null) {
@@ -47,6 +50,9 @@ final class JobsCommand implements Callable<Integer> {
             return 0;
         }
         List<LearntJob> jobs = leader.get("/api/jobs", new TypeReference<>() {});
+        if (json.printIfWanted(jobs)) {
+            return 0;
+        }
         if (jobs.isEmpty()) {
             System.out.println("Nothing has been learnt yet. Jobs are listed from the night after their first run.");
             return 0;

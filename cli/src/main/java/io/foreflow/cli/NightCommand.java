@@ -16,9 +16,10 @@ import picocli.CommandLine.Option;
 /** {@code foreflow night}. */
 @Command(
         name = "night",
-        description = "Report a real night: its jobs, what set its end, and how it compares with earlier ones.")
+        description =
+                "Report a real night: its jobs, what set its end, why it was late, and how it compares with earlier ones.")
 final class NightCommand implements Callable<Integer> {
-    private static final int BAR_COLUMNS = 40;
+    private static final int BAR_COLUMNS = 24;
     private static final int LEFT_OUT_SHOWN = 10;
 
     @Option(names = "--back", paramLabel = "N", description = "Report the Nth night before the newest.")
@@ -30,9 +31,15 @@ final class NightCommand implements Callable<Integer> {
     @Mixin
     private LeaderOptions leader;
 
+    @Mixin
+    private JsonOption json;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         NightReport night = leader.get("/api/night?back=" + back, new TypeReference<>() {});
+        if (json.printIfWanted(night)) {
+            return 0;
+        }
         System.out.print(tell(night, all));
         long endMillis = night.summary().unfinishedJobs() > 0 ? 0 : night.endMillis();
         System.out.print(DiskFaultWords.of(leader, night.startMillis(), endMillis));
@@ -59,6 +66,7 @@ final class NightCommand implements Callable<Integer> {
             text.append(
                     "WARNING: " + unlisted + " job(s) count as failed only because no source lists them any more.\n");
         }
+        text.append(LatenessWords.of(night));
         text.append(NightComparison.of(night));
         text.append("\nThe chain of jobs that ended last:\n");
         table(text, night, night.criticalPath());
@@ -89,7 +97,7 @@ final class NightCommand implements Callable<Integer> {
     }
 
     private static String summary(long startMillis, long endMillis, int jobs) {
-        return jobs + " job(s) from " + moment(startMillis)
+        return jobs + " job(s) from " + ClockTimes.dated(startMillis)
                 + (endMillis == 0 ? "" : " to " + moment(endMillis) + ", " + span((endMillis - startMillis) / 1e3));
     }
 
@@ -104,13 +112,14 @@ final class NightCommand implements Callable<Integer> {
     }
 
     private static void table(StringBuilder text, NightReport night, List<Run> runs) {
-        String row = "  %-12s %8s %8s %8s %8s  %-" + BAR_COLUMNS + "s  %s%n";
-        text.append(row.formatted("start", "queued", "took", "usually", "fetching", "", "job"));
+        String row = "  %-12s %-12s %8s %8s %8s %8s  %-" + BAR_COLUMNS + "s  %s%n";
+        text.append(row.formatted("start", "usual start", "queued", "took", "usually", "fetching", "", "job"));
         for (Run run : runs) {
             int from = column(night, run.startMillis());
             int to = run.endMillis() == 0 ? BAR_COLUMNS - 1 : Math.max(from, column(night, run.endMillis()));
             text.append(row.formatted(
                     moment(run.startMillis()),
+                    run.usualStartMillis() == 0 ? "-" : moment(run.usualStartMillis()),
                     run.queuedSeconds() < 1 ? "-" : span(run.queuedSeconds()),
                     took(run),
                     run.usualSeconds() == 0 ? "new" : span(run.usualSeconds()),
@@ -127,7 +136,7 @@ final class NightCommand implements Callable<Integer> {
     }
 
     private static String name(Run run) {
-        return run.name() + (run.failed() ? " (failed)" : "");
+        return run.name() + (run.failed() ? " (failed)" : "") + "  " + run.id();
     }
 
     private static int column(NightReport night, long millis) {

@@ -3,52 +3,40 @@ package io.foreflow.cli;
 import static io.foreflow.cli.InstalledCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.common.Json;
-import io.foreflow.common.net.Network;
-import io.foreflow.common.settings.Address;
-import io.foreflow.common.status.StatusClient;
-import io.foreflow.lab.harness.launch.Jvm;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The shipped rules and scrape settings, unchanged but for the targets, under a real Prometheus. */
 @Tag("long")
 class AlertsIT {
-    private static final Path SHIPPED = Jvm.home().resolve("dist/src/main/examples");
+    /** {@link NightAlertsIT} has the others. */
+    private final Set<String> seen = new TreeSet<>(NightAlertsIT.ALERTS);
 
-    @AutoClose
-    private final StatusClient client = new StatusClient(Network.PLAIN);
-
-    private final Set<String> seen = new TreeSet<>();
-    private Address prometheus = Address.loopback(0);
+    private Prometheus prometheus;
 
     @Test
     void eachAlertFiresDuringItsFaultAndClearsAfterIt() throws Exception {
-        Optional<Path> program = Programs.find("prometheus");
-        assumeTrue(program.isPresent(), "needs Prometheus");
+        Prometheus.program();
         try (InstalledCluster cluster = InstalledCluster.withPacedReadAhead()) {
-            Process server = start(program.orElseThrow(), cluster);
+            prometheus = new Prometheus(
+                    cluster.sandbox,
+                    cluster.certificates,
+                    InstalledCluster.NODES.stream().map(cluster::statusOf).toList(),
+                    UnaryOperator.identity());
             try {
                 await().atMost(PATIENCE)
                         .ignoreExceptions()
-                        .until(() -> ask("query?query=sum(up)")
-                                        .at("/result/0/value/1")
-                                        .asInt()
-                                == InstalledCluster.NODES.size());
+                        .until(() ->
+                                prometheus.query("sum(up)").at("/0/value/1").asInt() == InstalledCluster.NODES.size());
                 awaitFiring();
 
                 // An agent that is short of cores holds nothing.
@@ -88,53 +76,21 @@ class AlertsIT {
                 awaitFiring("ForeflowLedgerWentBack");
                 assertThat(seen)
                         .containsExactlyInAnyOrderElementsOf(Pattern.compile("alert: (\\w+)")
-                                .matcher(Files.readString(SHIPPED.resolve("alerts.yaml")))
+                                .matcher(Files.readString(Prometheus.SHIPPED.resolve("alerts.yaml")))
                                 .results()
                                 .map(found -> found.group(1))
                                 .toList());
             } finally {
-                server.destroyForcibly().waitFor();
+                prometheus.close();
             }
         }
     }
 
     /** Waits until exactly these fire. */
     private void awaitFiring(String... alerts) {
-        await().atMost(PATIENCE).untilAsserted(() -> {
-            Set<String> firing = new TreeSet<>();
-            for (JsonNode alert : ask("alerts").path("alerts")) {
-                if (alert.path("state").asText().equals("firing")) {
-                    firing.add(alert.at("/labels/alertname").asText());
-                }
-            }
-            assertThat(firing).containsExactly(alerts);
-        });
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(prometheus.firing()).containsExactly(alerts));
         seen.addAll(List.of(alerts));
         System.out.println(Instant.now() + " firing: " + List.of(alerts));
-    }
-
-    private JsonNode ask(String path) throws IOException {
-        return Json.MAPPER
-                .readTree(client.get(prometheus, "/api/v1/" + path).join().body())
-                .path("data");
-    }
-
-    private Process start(Path program, InstalledCluster cluster) throws IOException {
-        Path directory = cluster.certificates;
-        Files.copy(SHIPPED.resolve("alerts.yaml"), directory.resolve("alerts.yaml"));
-        String shipped = Files.readString(SHIPPED.resolve("prometheus.yaml"));
-        Path config = Files.writeString(
-                directory.resolve("prometheus.yaml"),
-                shipped.substring(0, shipped.indexOf("- targets:")) + "- targets: "
-                        + InstalledCluster.NODES.stream().map(cluster::statusOf).toList());
-        prometheus = cluster.sandbox.address();
-        return new ProcessBuilder(
-                        program.toString(),
-                        "--config.file=" + config,
-                        "--web.listen-address=" + prometheus,
-                        "--storage.tsdb.path=" + cluster.sandbox.directory("prometheus"))
-                .redirectErrorStream(true)
-                .redirectOutput(cluster.sandbox.logs().resolve("prometheus.log").toFile())
-                .start();
     }
 }

@@ -30,9 +30,10 @@ class NightCommandTest {
 
         assertThat(NightCommand.tell(foresight.night(0).orElseThrow(), false))
                 .contains("3 job(s)", "3:00:00. Failed: 1. Still running: 0. Queued: 1.")
-                .containsPattern("2:00:00 +1:00:00 +1:00:00 .* load\n")
-                .containsPattern("Failed or queued:\n.*\n.* clean \\(failed\\)\n.* 3:00:00 +queued .* report\n")
-                .containsPattern("one-off jobs.*\n.* query\n");
+                .containsPattern("2:00:00 +1:00:00 +1:00:00 .* load  load1\n")
+                .containsPattern(
+                        "Failed or queued:\n.*\n.* clean \\(failed\\)  clean1\n.* 3:00:00 +queued .* report  report4\n")
+                .containsPattern("one-off jobs.*\n.* query  query5\n");
     }
 
     private static JobRun.Builder run(String name, int startHour, int endHour) {

@@ -10,13 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A lone controller with its shipped JVM options, for tests of its memory. */
+/** A lone controller with its shipped JVM options, for tests of its memory and its reports. */
 final class ShippedController {
     /** What docs/sizing.md promises for up to 100 hosts. */
     static final long SMALL_MAX_BYTES = 1_000_000_000;
 
     final Address listen;
     final Address status;
+    final Path settings;
     private final Child child;
 
     ShippedController(Sandbox sandbox, Topology topology, String moreSettings) throws IOException {
@@ -24,7 +25,7 @@ final class ShippedController {
         status = sandbox.address();
         Path directory = sandbox.directory("controller");
         SettingsWriter.write(directory.resolve("topology.yaml"), topology);
-        Path settings = Files.writeString(
+        settings = Files.writeString(
                 directory.resolve("controller.yaml"), """
                 listen: %s
                 status: %s

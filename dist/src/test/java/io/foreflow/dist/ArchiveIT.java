@@ -245,7 +245,9 @@ class ArchiveIT {
 
             JsonNode dashboard =
                     Json.MAPPER.readTree(home.resolve("grafana/foreflow.json").toFile());
-            List<String> queried = names(String.join(" ", dashboard.findValuesAsText("expr")));
+            // A job's series exist only during a night, in which NightAlertsIT runs their queries.
+            List<String> queried = names(String.join(" ", dashboard.findValuesAsText("expr"))
+                    .replaceAll("foreflow_forecast_(job_\\w+|critical_job)", ""));
             assertThat(queried)
                     .hasSizeGreaterThan(10)
                     .isSubsetOf(names(metrics.toString().replaceAll("(?m)^#.*", "")));

@@ -3,6 +3,7 @@ package io.foreflow.controller.jobs;
 import io.foreflow.common.kubernetes.ApiServer;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.controller.planner.jobs.Nights;
+import io.foreflow.controller.planner.jobs.TimeOfDay;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,9 @@ public record JobSettings(
 
         @Setting(value = "How time is cut into nights.", byDefault = "{}")
         Nights nights,
+
+        @Setting("The time of day, such as 06:00, by which all of the night's jobs should be over.")
+        Optional<TimeOfDay> deadline,
 
         @Setting(
                 value =

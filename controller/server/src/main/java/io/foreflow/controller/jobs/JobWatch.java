@@ -5,8 +5,8 @@ import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.jobs.Forecast;
 import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.controller.planner.jobs.TimeOfDay;
 import io.foreflow.wire.RunLogChange;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -18,7 +18,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -49,7 +48,7 @@ public final class JobWatch implements AutoCloseable {
         void commit(RunLogChange change);
     }
 
-    private record Made(Forecast forecast, List<String> warnings, long staleNanos) {}
+    private record Made(Forecast forecast, List<String> warnings, Optional<TimeOfDay> deadline, long staleNanos) {}
 
     /** The last forecast of a large log. */
     private volatile Optional<Made> made = Optional.empty();
@@ -67,7 +66,8 @@ public final class JobWatch implements AutoCloseable {
     private final ExecutorService reports =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("job-reports", true));
 
-    private volatile Optional<Forecast> forecast = Optional.empty();
+    private final ForecastMetrics forecastMetrics;
+    private volatile List<String> unmatchedRules = List.of();
 
     /** Replaced under the lock of {@link #threads}. */
     private volatile Followers followers;
@@ -78,6 +78,7 @@ public final class JobWatch implements AutoCloseable {
         this.foresight = foresight;
         this.leader = leader;
         metrics = status.metrics();
+        forecastMetrics = new ForecastMetrics(metrics);
         followers = follow(setup.get().settings());
         Pace.repeat(threads, SURVEY_PERIOD, false, this::takeUpSources);
         Pace.repeat(threads, Foresight.LISTING_PERIOD, false, this::missUnlistedJobs);
@@ -94,23 +95,6 @@ public final class JobWatch implements AutoCloseable {
                         "/api/jobs/forget",
                         query -> CompletableFuture.supplyAsync(
                                 () -> asLeader(() -> forget(query.getOrDefault("name", ""))), reports));
-        gauge(
-                status,
-                "end.seconds",
-                "When tonight's jobs are expected to end, since 1970",
-                now -> secondsIfKnown(now, now.expectedEndMillis()));
-        gauge(
-                status,
-                "end.earliest.seconds",
-                "The early end of that forecast's range",
-                now -> secondsIfKnown(now, now.earliestEndMillis()));
-        gauge(
-                status,
-                "end.latest.seconds",
-                "The late end of that forecast's range",
-                now -> secondsIfKnown(now, now.latestEndMillis()));
-        gauge(status, "jobs.at.risk", "Jobs that may end after their deadlines", now -> now.atRisk()
-                .size());
     }
 
     /** Empty on a replica that does not lead. */
@@ -137,6 +121,10 @@ public final class JobWatch implements AutoCloseable {
                                 .stream(),
                         failures().stream().map(SourceFailure::sentence))
                 .toList();
+    }
+
+    private Optional<TimeOfDay> deadline() {
+        return setup.get().settings().deadline();
     }
 
     private Followers follow(JobSettings settings) {
@@ -168,17 +156,21 @@ public final class JobWatch implements AutoCloseable {
 
     /** Every open live page asks for one, and a large night's takes seconds. So the last one serves, and no question waits. */
     private Forecast recentForecast() {
-        return made.map(Made::forecast).orElseGet(() -> foresight.forecast(warnings()));
+        return made.map(Made::forecast).orElseGet(() -> foresight.forecast(warnings(), deadline()));
     }
 
     private Forecast renewedForecast() {
         List<String> warnings = warnings();
+        Optional<TimeOfDay> deadline = deadline();
         long beganNanos = System.nanoTime();
-        return made.filter(last -> last.warnings.equals(warnings) && last.staleNanos - beganNanos > 0)
+        return made.filter(last -> last.warnings.equals(warnings)
+                        && last.deadline.equals(deadline)
+                        && last.staleNanos - beganNanos > 0)
                 .map(Made::forecast)
                 .orElseGet(() -> {
-                    Forecast next = foresight.forecast(warnings);
-                    made = Optional.of(new Made(next, warnings, System.nanoTime() + Pace.restNanos(beganNanos)))
+                    Forecast next = foresight.forecast(warnings, deadline);
+                    made = Optional.of(
+                                    new Made(next, warnings, deadline, System.nanoTime() + Pace.restNanos(beganNanos)))
                             .filter(unused -> foresight.storedRuns() >= MANY_RUNS);
                     return next;
                 });
@@ -187,17 +179,17 @@ public final class JobWatch implements AutoCloseable {
     private void updateForecast() {
         if (!leader.leads()) {
             made = Optional.empty();
-            forecast = Optional.empty();
+            forecastMetrics.update(Optional.empty());
             return;
         }
         Optional<Forecast> next = Optional.of(renewedForecast())
                 .filter(now -> now.nightsLearnt() > 0 || !now.atRisk().isEmpty());
-        List<String> known = forecast.map(Forecast::unmatchedRules).orElse(List.of());
-        next.stream()
-                .flatMap(now -> now.unmatchedRules().stream())
+        List<String> known = unmatchedRules;
+        unmatchedRules = next.map(Forecast::unmatchedRules).orElse(List.of());
+        unmatchedRules.stream()
                 .filter(match -> !known.contains(match))
                 .forEach(match -> LOG.warn("'{}' in a job rule matches no job of the last nights", match));
-        forecast = next;
+        forecastMetrics.update(next);
     }
 
     private Reply asLeader(Supplier<Reply> answer) {
@@ -216,7 +208,7 @@ public final class JobWatch implements AutoCloseable {
         }
         List<String> warnings = warnings();
         return foresight
-                .night(Integer.parseInt(back), warnings)
+                .night(Integer.parseInt(back), warnings, deadline())
                 .map(Reply::json)
                 .orElseGet(() -> Reply.text(
                         404,
@@ -261,16 +253,5 @@ public final class JobWatch implements AutoCloseable {
         return Reply.text(
                 Reply.OK,
                 "forgot " + runs + " run(s)" + (runs == 0 ? "; an earlier order for '" + pattern + "' stands" : ""));
-    }
-
-    private static double secondsIfKnown(Forecast forecast, long millis) {
-        return forecast.nightsLearnt() == 0 ? Double.NaN : millis / 1e3;
-    }
-
-    private void gauge(StatusServer status, String name, String description, ToDoubleFunction<Forecast> value) {
-        Gauge.builder("foreflow.forecast." + name, () -> forecast.map(value::applyAsDouble)
-                        .orElse(Double.NaN))
-                .description(description)
-                .register(status.metrics());
     }
 }

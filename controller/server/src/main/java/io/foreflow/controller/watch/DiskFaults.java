@@ -1,14 +1,17 @@
 package io.foreflow.controller.watch;
 
 import io.foreflow.common.status.DiskState;
+import io.foreflow.controller.planner.jobs.Slowdowns;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.DiskFaultReport;
+import io.foreflow.wire.Slowdown;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Keeps the agents' verdicts on their disks, past and present. Its work grows with the faults, and not with the disks. */
 final class DiskFaults {
@@ -66,6 +69,19 @@ final class DiskFaults {
                 .flatMap(host -> byHost.getOrDefault(host, Map.of()).values().stream())
                 .filter(fault -> fault.overlaps(shuffle.firstFetchMillis(), shuffle.lastFetchMillis() + NOTICED_MILLIS))
                 .toList();
+    }
+
+    Stream<Slowdowns.Fault> asSlowdowns() {
+        return byHost.entrySet().stream().flatMap(entry -> {
+            int host = entry.getKey();
+            return entry.getValue().values().stream()
+                    .map(fault -> new Slowdowns.Fault(
+                            Slowdown.newBuilder().setDisk(fault.name()).build(),
+                            fault.state() == DiskState.SLOW ? fault.speedShare() : 0,
+                            fault.beganMillis(),
+                            fault.lasts() ? Long.MAX_VALUE : fault.endedMillis(),
+                            hosts -> hosts.get(host)));
+        });
     }
 
     List<DiskFault> lastingAt(int host) {

@@ -1,7 +1,10 @@
 package io.foreflow.controller.watch;
 
+import io.foreflow.common.model.Topology;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.PlanView.LinkView;
+import io.foreflow.controller.planner.jobs.Slowdowns;
+import io.foreflow.wire.Slowdown;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +23,7 @@ final class LinkFaults {
     private static final long NOTICED_MILLIS = 5000;
 
     /** @param capacityShare the estimate of what it can carry, over its nominal rate; 0 if it is down */
-    record Fault(String link, double capacityShare, long fromMillis, long toMillis) {
+    record Fault(int rack, String link, double capacityShare, long fromMillis, long toMillis) {
         boolean isDown() {
             return capacityShare == 0;
         }
@@ -55,7 +58,8 @@ final class LinkFaults {
                     String link = "rack" + rack + "/spine" + spine;
                     Fault before = earlier.remove(link);
                     current.put(
-                            link, new Fault(link, share, before == null ? nowMillis : before.fromMillis, nowMillis));
+                            link,
+                            new Fault(rack, link, share, before == null ? nowMillis : before.fromMillis, nowMillis));
                     down += share == 0 ? 1 : 0;
                 }
             }
@@ -92,6 +96,19 @@ final class LinkFaults {
         return Stream.concat(ended.stream(), current.values().stream())
                 .filter(fault -> shuffle.overlaps(fault.fromMillis, fault.toMillis))
                 .toList();
+    }
+
+    /** By a clock that is so far ahead. */
+    Stream<Slowdowns.Fault> asSlowdowns(Topology topology, long aheadMillis) {
+        return Stream.concat(ended.stream(), current.values().stream())
+                .map(fault -> new Slowdowns.Fault(
+                        Slowdown.newBuilder().setUplink(fault.link).build(),
+                        fault.capacityShare,
+                        fault.fromMillis + aheadMillis,
+                        fault.toMillis + aheadMillis,
+                        hosts -> hosts.stream()
+                                .anyMatch(host -> host < topology.hosts().size()
+                                        && topology.hosts().get(host).rack() == fault.rack)));
     }
 
     private static double capacityShare(LinkView link) {

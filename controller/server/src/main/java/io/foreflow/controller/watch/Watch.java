@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The live page and its JSON routes. It has a thread of its own, samples the plan once a second and answers from the
@@ -165,6 +166,10 @@ public final class Watch implements AutoCloseable {
             int hosts = connected.cardinality();
             plan.absentHosts().forEach(connected::clear);
             disks.endUnless(connected::get, System.currentTimeMillis());
+            foresight
+                    .slowdowns()
+                    .replace(Stream.concat(disks.asSlowdowns(), links.asSlowdowns(topology, clock.aheadMillis()))
+                            .toList());
             foresight.management().countHosts(hosts, connected, System.currentTimeMillis());
         });
     }

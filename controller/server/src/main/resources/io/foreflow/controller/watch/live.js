@@ -164,10 +164,18 @@ function fabric({ switches_leased: switches }, { racks }) {
 
 const clock = millis => new Date(millis).toLocaleString('en-GB', { weekday: 'short', hour: '2-digit', minute: '2-digit', second: '2-digit' });
 
+function deadlineTile({ deadline_millis: due, expected_end_millis: expected, latest_end_millis: latest }) {
+  if (!due) return tile('–', 'no deadline for the night; jobs.deadline sets one');
+  const gap = `${count(Math.ceil(Math.abs(expected - due) / 60e3))}\u00a0min`;
+  if (expected > due) return tile(clock(due), `is the deadline, and the night is expected to miss it by ${gap}`, 'bad');
+  return tile(clock(due), `is the deadline, with ${gap} to spare${latest > due ? ', but it is at risk' : ''}`, latest > due ? 'warn' : 'good');
+}
+
 function tonight(forecast) {
   const title = 'When will tonight end?';
   const leftOut = forecast.long_lived.length ? [`Left out, since they run like servers or streams: ${forecast.long_lived.join(', ')}`] : [];
   const caveats = [
+    ...forecast.failed.slice(0, JOBS_SHOWN).map(({ job, id }) => ({ serious: true, text: `${job} has failed, as ${id}` })),
     ...forecast.at_risk.slice(0, JOBS_SHOWN).map(job => ({ serious: (job.expected_end_millis || Date.now()) > job.deadline_millis,
       text: `${job.job} is due at ${clock(job.deadline_millis)}, and ${job.expected_end_millis ? `is expected at ${clock(job.expected_end_millis)}` : 'nothing says when it will end'}` })),
     ...forecast.at_risk.length > JOBS_SHOWN ? [{ text: `${count(forecast.at_risk.length - JOBS_SHOWN)} more jobs are at risk. foreflow forecast lists them.` }] : [],
@@ -177,7 +185,7 @@ function tonight(forecast) {
   if (!forecast.critical_path.length) return section(title, 'There is no forecast, since no job that recurs has run tonight or is still expected.', listProblems(caveats));
   const ahead = forecast.critical_path.filter(job => job.state !== 'done');
   return section(title, `Judging by ${count(forecast.nights_learnt)} earlier night(s).`,
-    el('div', 'tiles', tile(clock(forecast.expected_end_millis), `between ${clock(forecast.earliest_end_millis)} and ${clock(forecast.latest_end_millis)}`)),
+    el('div', 'tiles', tile(clock(forecast.expected_end_millis), `between ${clock(forecast.earliest_end_millis)} and ${clock(forecast.latest_end_millis)}`), deadlineTile(forecast)),
     listProblems([
       ...forecast.resembles_earlier_nights ? [] : [{ text: 'Many of tonight’s jobs are new, or far from their usual order or size, so do not rely on this.' }],
       ...caveats,

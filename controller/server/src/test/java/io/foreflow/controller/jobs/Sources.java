@@ -17,7 +17,8 @@ final class Sources {
 
     static Supplier<JobSetup> settings(List<String> urls) {
         return () -> new JobSetup(
-                new JobSettings(List.copyOf(urls), Nights.DAYS, TAGS, Optional.empty(), Optional.empty()),
+                new JobSettings(
+                        List.copyOf(urls), Nights.DAYS, Optional.empty(), TAGS, Optional.empty(), Optional.empty()),
                 List.of(),
                 Optional.empty());
     }

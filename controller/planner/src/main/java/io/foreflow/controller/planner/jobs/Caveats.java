@@ -36,13 +36,7 @@ final class Caveats {
         byWhat.forEach(caveats::name);
         caveats.name(
                 "Failed, and not among tonight's usual jobs",
-                tonight.unknownRuns.stream()
-                        .filter(run -> JobState.of(run) == JobState.FAILED)
-                        .filter(run -> JobRule.of(run, rules).deadline().isPresent()
-                                || tonight.routine.longLived.stated(run).isPresent())
-                        .sorted(RunLog.BY_START)
-                        .map(JobRun::getName)
-                        .toList());
+                Forecast.failedUnknown(tonight, rules).map(JobRun::getName).toList());
         if (!tonight.parts.isEmpty()) {
             caveats.name(
                     "Not counted, since they are not among tonight's usual jobs. Nothing says when they will end",

@@ -47,6 +47,7 @@ public final class Foresight {
     private final Listings listings;
     private final Management management = new Management();
     private final FetchTimes fetchTimes;
+    private final Slowdowns slowdowns;
     /** The planner's. */
     private final MatchedRules matched = new MatchedRules();
 
@@ -65,7 +66,9 @@ public final class Foresight {
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(log, wallMillis.getAsLong());
         fetchTimes = new FetchTimes(log);
-        listings = new Listings(log, nights, run -> management.completed(times.completed(run)), fetchTimes);
+        slowdowns = new Slowdowns(log);
+        listings = new Listings(
+                log, nights, run -> slowdowns.completed(management.completed(times.completed(run))), fetchTimes);
         survey = new Survey(log, nights, rules, wallMillis);
     }
 
@@ -117,11 +120,16 @@ public final class Foresight {
     /** {@code steadyMillis} is by a clock that is never set. */
     public void reported(int host, AgentReport report, long steadyMillis) {
         management.take(host, report);
+        slowdowns.take(host, report);
         fetchTimes.take(report, steadyMillis, wallMillis.getAsLong());
     }
 
     public Management management() {
         return management;
+    }
+
+    public Slowdowns slowdowns() {
+        return slowdowns;
     }
 
     /** Whether any resource manager has listed a job, without which there is no use in timing shuffles. */
@@ -171,11 +179,11 @@ public final class Foresight {
     }
 
     public Forecast forecast() {
-        return forecast(List.of());
+        return forecast(List.of(), Optional.empty());
     }
 
-    /** The warnings come first among its caveats. */
-    public Forecast forecast(List<String> warnings) {
+    /** The warnings come first among its caveats. The deadline is the whole night's. */
+    public Forecast forecast(List<String> warnings, Optional<TimeOfDay> deadline) {
         boolean wasLearning = survey.isLearning();
         Tonight tonight = renewed();
         List<JobRun> unended = log.running();
@@ -188,7 +196,14 @@ public final class Foresight {
             all.add("No job recurs nightly, so a night is taken to be one round of the jobs that recur every "
                     + Durations.format(tonight.routine.nights.period()) + ". jobs.nights.period settles it");
         }
-        return Forecast.of(tonight, unended, rules.get(), unmatchedRules(tonight.nowMillis), longLived, all);
+        return Forecast.of(
+                tonight,
+                nights.deadlineMillis(tonight.nowMillis, deadline),
+                unended,
+                rules.get(),
+                unmatchedRules(tonight.nowMillis),
+                longLived,
+                all);
     }
 
     private List<String> unmatchedRules(long nowMillis) {
@@ -209,14 +224,14 @@ public final class Foresight {
 
     /** See {@link NightReport#of}. */
     public Optional<NightReport> night(int back) {
-        return night(back, List.of());
+        return night(back, List.of(), Optional.empty());
     }
 
-    public Optional<NightReport> night(int back, List<String> warnings) {
+    public Optional<NightReport> night(int back, List<String> warnings, Optional<TimeOfDay> deadline) {
         Tonight now = survey.renew(times, survey.isLearning());
         long tonight = nights.numberAt(now.nowMillis);
         List<JobRun> stored = Retention.reachingRecent(log.runs(), nights, tonight);
-        Optional<NightReport> report = NightReport.of(stored, back, now, rules.get(), nights, warnings);
+        Optional<NightReport> report = NightReport.of(stored, back, now, rules.get(), nights, deadline, warnings);
         now.routine.trim();
         return report;
     }

@@ -24,6 +24,7 @@ public enum JobState {
         return run.toBuilder()
                 .clearShuffles()
                 .clearSaving()
+                .clearSlowdowns()
                 .setUser(run.getUser().intern())
                 .setQueue(run.getQueue().intern())
                 .build();

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What really happened on one night. It is worked out from the {@link RunLog}, and so outlives any controller. Moments are
@@ -27,20 +28,24 @@ import java.util.stream.IntStream;
  *
  * @param startMillis of the first job. Here and in the end, the chain and the earlier nights, only the night's own jobs count
  * @param endMillis of the last job that has ended, or 0
+ * @param deadlineMillis the whole night's, as it is set now, or 0
  * @param jobsToCome those that are still expected, and have not started
  * @param missingJobs see {@link Summary}
  * @param timeline every job, in the order of their starts
  * @param criticalPath the job that ended last, after the chain of jobs that it is taken to have waited for
+ * @param lateness of that chain. Null unless a job of it has ended that earlier nights have too
  * @param earlier the nights before, newest first
  * @param caveats sentences on why runs may be missing or wrong, and on the links of that chain that are not proven
  */
 public record NightReport(
         long startMillis,
         long endMillis,
+        long deadlineMillis,
         long jobsToCome,
         long missingJobs,
         List<Run> timeline,
         List<Run> criticalPath,
+        @Nullable Lateness lateness,
         @JsonProperty(ROLLOUT) NightRollout rollout,
         List<Summary> earlier,
         List<String> caveats) {
@@ -54,6 +59,7 @@ public record NightReport(
      * One job of the night.
      *
      * @param startMillis when it was submitted
+     * @param usualStartMillis its median on the nights before, or 0 if it is new
      * @param endMillis 0 if it has not ended
      * @param state its {@link JobState} in lower case
      * @param queuedSeconds how long it waited to be launched
@@ -67,6 +73,7 @@ public record NightReport(
             String name,
             String id,
             long startMillis,
+            long usualStartMillis,
             long endMillis,
             String state,
             double queuedSeconds,
@@ -114,7 +121,13 @@ public record NightReport(
      * @param stored as {@link Retention#reachingRecent} gives them
      */
     static Optional<NightReport> of(
-            List<JobRun> stored, int back, Tonight tonight, List<JobRule> rules, Nights nights, List<String> caveats) {
+            List<JobRun> stored,
+            int back,
+            Tonight tonight,
+            List<JobRule> rules,
+            Nights nights,
+            Optional<TimeOfDay> deadline,
+            List<String> caveats) {
         List<JobRun> runs = Retention.recent(stored, nights, nights.numberAt(tonight.nowMillis));
         List<List<JobRun>> byNight =
                 List.copyOf(nights.split(runs).descendingMap().values());
@@ -129,14 +142,14 @@ public record NightReport(
                 .orElseGet(() -> new LongLived(stored, nights.numberAt(tonight.nowMillis), rules, nights));
         IntFunction<Routine> ofFirst =
                 count -> learnt.orElseGet(() -> new Routine(runs.subList(0, count), longLived, rules, nights));
-        int first = nights.countBefore(nights.numberAt(night.get(0).getStartMillis()), runs);
+        long number = nights.numberAt(night.get(0).getStartMillis());
+        int first = nights.countBefore(number, runs);
         Routine usual = ofFirst.apply(first);
-        IdentityHashMap<JobRun, Double> usualSeconds = new IdentityHashMap<>();
-        usual.identify(night).forEach((identity, run) -> usual.find(identity)
-                .ifPresent(job -> usualSeconds.put(run, job.runSeconds)));
+        IdentityHashMap<JobRun, RecurringJob> usualOf = new IdentityHashMap<>();
+        usual.identify(night).forEach((identity, run) -> usual.find(identity).ifPresent(job -> usualOf.put(run, job)));
         // A retry has taken these attempts' places.
         night.stream().filter(JobRun::getFailed).forEach(run -> usual.find(usual.names.jobOf(run))
-                .ifPresent(job -> usualSeconds.putIfAbsent(run, job.runSeconds)));
+                .ifPresent(job -> usualOf.putIfAbsent(run, job)));
         List<List<JobRun>> batches = byNight.stream().map(longLived::batchOf).toList();
         JobNames names = learnt.map(routine -> routine.names).orElseGet(() -> longLived.namesFor(batches));
         // Each job has a set of the nights that it ran on, which its runs share.
@@ -164,6 +177,9 @@ public record NightReport(
                 run.getName(),
                 run.getId(),
                 run.getStartMillis(),
+                Optional.ofNullable(usualOf.get(run))
+                        .map(job -> nights.millisAt(number, job.startSeconds))
+                        .orElse(0L),
                 run.getEndMillis(),
                 Scalars.format(JobState.of(run)),
                 JobState.queuedSeconds(run, tonight.nowMillis),
@@ -176,22 +192,29 @@ public record NightReport(
                         : run.getShufflesList().stream()
                                 .mapToDouble(ShuffleStep::getFetchSeconds)
                                 .sum(),
-                usualSeconds.getOrDefault(run, 0.0));
+                Optional.ofNullable(usualOf.get(run)).map(job -> job.runSeconds).orElse(0.0));
         Routine withTonight = ofFirst.apply(first + night.size());
         Summary span = summaries.get(back);
         Map<Identity, JobRun> identified = withTonight.identify(List.copyOf(own));
         List<Identity> chain = lastChain(identified, withTonight);
-        List<Run> path = chain.stream().map(identified::get).map(describe).toList();
+        List<JobRun> path = chain.stream().map(identified::get).toList();
+        List<LatenessAccount.Step> steps = stepsOf(path, night, usualOf, usual.names);
+        List<List<JobRun>> nightsBefore = byNight.stream()
+                .skip(back + 1L)
+                .limit(usual.learntNights.size())
+                .toList();
         return Optional.of(new NightReport(
                 span.startMillis,
                 span.endMillis,
+                nights.deadlineMillis(span.startMillis, deadline),
                 nights.numberAt(span.startMillis) == nights.numberAt(tonight.nowMillis)
                                 && tonight.routine.nights.equals(nights)
                         ? tonight.parts.stream().filter(Tonight.Part::isToCome).count()
                         : 0,
                 span.missingJobs,
                 night.stream().map(describe).toList(),
-                path,
+                path.stream().map(describe).toList(),
+                steps.isEmpty() ? null : LatenessAccount.of(steps, usual, nightsBefore),
                 span.rollout,
                 summaries.subList(back + 1, summaries.size()),
                 Caveats.withUnprovenLinks(
@@ -199,6 +222,30 @@ public record NightReport(
                         chain.stream()
                                 .flatMap(identity -> withTonight.find(identity).stream())
                                 .toList())));
+    }
+
+    /** The chain's jobs that have ended, and have usual times. A job's first attempt is the first failure since its last success. */
+    private static List<LatenessAccount.Step> stepsOf(
+            List<JobRun> chain, List<JobRun> night, IdentityHashMap<JobRun, RecurringJob> usualOf, JobNames names) {
+        Map<Identity, Long> failingSinceMillis = new HashMap<>();
+        IdentityHashMap<JobRun, Long> submittedMillis = new IdentityHashMap<>();
+        for (JobRun run : night) {
+            if (failingSinceMillis.isEmpty() && !run.getFailed()) {
+                continue;
+            }
+            Identity job = names.jobOf(run);
+            Optional.ofNullable(failingSinceMillis.remove(job)).ifPresent(millis -> submittedMillis.put(run, millis));
+            if (run.getFailed()) {
+                failingSinceMillis.put(job, submittedMillis.getOrDefault(run, run.getStartMillis()));
+            }
+        }
+        return chain.stream()
+                .filter(run -> run.getEndMillis() != 0)
+                .flatMap(run -> Optional.ofNullable(usualOf.get(run))
+                        .map(job -> new LatenessAccount.Step(
+                                job, run, submittedMillis.getOrDefault(run, run.getStartMillis())))
+                        .stream())
+                .toList();
     }
 
     /** The jobs that recur, or that a rule names. A night with none keeps its one-off jobs. */

@@ -13,6 +13,7 @@ import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -111,6 +112,12 @@ public record Nights(
         return sameDayMillis > millis
                 ? sameDayMillis
                 : day.plusDays(1).atTime(time).atZone(zone).toInstant().toEpochMilli();
+    }
+
+    /** The first time that the clock shows the deadline after the start of that moment's night, or 0 if there is none. */
+    long deadlineMillis(long millis, Optional<TimeOfDay> deadline) {
+        return deadline.map(due -> firstMillisAfter(firstMillisOf(numberAt(millis)), due.time()))
+                .orElse(0L);
     }
 
     /** Batches that come every hour or more often go on through a change of the clocks as if there were none. */

@@ -170,6 +170,11 @@ final class RecurringJob {
         return onItsNights(this::startSecondsOn);
     }
 
+    /** How far into a night it usually ends. */
+    double endSeconds() {
+        return median(onItsNights(night -> startSecondsOn(night) + (endMillisOn(night) - startMillisOn(night)) / 1e3));
+    }
+
     double[] onItsNights(IntToDoubleFunction measure) {
         double[] values = new double[nightCount];
         for (int night = 0, found = 0; found < nightCount; night++) {

@@ -183,6 +183,7 @@ public final class RunLog {
                         && (!held.getQueue().equals(run.getQueue()) || held.getQueued() != run.getQueued()))
                 || (held.getShufflesCount() == 0 && run.getShufflesCount() > 0)
                 || (held.getLaunchMillis() == 0 && run.getLaunchMillis() != 0)
+                || (held.getSlowdownsCount() == 0 && run.getSlowdownsCount() > 0)
                 || (!held.hasSaving() && run.hasSaving())
                 || (!held.hasFetchingSeconds() && run.hasFetchingSeconds());
     }
@@ -207,6 +208,9 @@ public final class RunLog {
             }
             if (held.hasFetchingSeconds()) {
                 whole.setFetchingSeconds(held.getFetchingSeconds());
+            }
+            if (held.getSlowdownsCount() > 0) {
+                whole.clearSlowdowns().addAllSlowdowns(held.getSlowdownsList());
             }
             if (held.hasSaving()) {
                 whole.setSaving(held.getSaving());
