@@ -76,10 +76,24 @@ while its cost is no worse than its neighbours' would mend that, but with the sw
 ## Free space
 
 The first idea was to stop steering to any disk with under a quarter free, or ten points fuller than the drawn one. The first leaves a cluster that is 80% full unsteered, and the second ends avoidance on disks that are nearly empty.
-The rule now compares the room that is left before YARN's limit of 90%. In 300 seeded hosts of 2 to 12 disks, each filled until stock placement was within 0.3% of that limit or of a full disk, steering never passed the limit.
+The next rule compared the room that is left before YARN's limit of 90%. In 300 seeded hosts of 2 to 12 disks, each filled until stock placement was within 0.3% of that limit or of a full disk, steering never passed the limit.
 
 A disk at first gave up all its files from 15% free. That made a herd: beside eleven 8 TB disks at 14%, one that had just been replaced got every new file, though each of the others had 320 GB to go.
-Catching up is needed only where a job would otherwise fail, so it now begins within 2% and 50 GB of YARN's limit, or 50 GB of a full disk.
+
+That rule grew to four cases, and still failed a job. It let sound disks fill to 75% beside empty ones, and Spark's persisted blocks, which go evenly to all disks, then found no space.
+
+| Way out | Outcome |
+|---|---|
+| Steer persisted blocks too | Their names are fixed, and the shuffle service and the host's other executors find them by the name's hash. Logs and writers with no hook would remain. Not built |
+| Count what cannot be steered | It is not known until it is written |
+| Limit the gap to the drawn disk | A gap of 30 points costs each sound disk 10 where one of three is slow, 15 where two of four are, and 2.5 where one of twelve is. No one gap suits all |
+| Even the disks out whenever they differ | The hook cannot tell its own unevenness from a replaced disk's, so this is the herd again |
+| **Limit the gap to the host's mean** | Chosen. Moving files leaves the mean as it is, and stock placement's fullest disk has no more free than the mean. So the limit is exactly the most that steering can cost |
+
+The margin is a tenth of a disk, which is what YARN keeps free anyway. In the job that had failed, two avoided disks of four now got 75 and 80 outputs to the others' 147 and 148, where they had got under 10, and the persisted data fitted.
+That is the price: on nearly empty hosts with few sound disks, avoidance ends sooner. On full ones it lasts longer. Beside a slow disk of three that is 55% full, the others take its files up to 80%, where they stopped at 75.
+
+A disk gives up its own files only in the last 10 GB before a limit, where it was 50. There the emptier disks still get every file, and no rule can avoid that without letting the others pass the limit.
 
 A hung disk was at first never used for lack of space, even after the agent's death. With two of four disks so marked, a Spark job that stock ended filled the other two and failed. Now only a dead disk is left out, and only while the advice lasts.
 

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same jobs on a standalone Spark, first in executors without the hook and then in executors with it. */
 class SparkTwinsIT {
@@ -304,7 +303,10 @@ class SparkTwinsIT {
             adviser.give(share, 0, 1);
             Application steered = cluster.submit();
             assertEqualsStock(steered, half);
-            files.assertAvoided(0, DATA);
+            List<Integer> counts = files.take(DATA);
+            System.out.println("The first half: " + counts);
+            // Each disk's even part is 112 files, and a tenth of a disk holds 32.
+            assertThat(counts.get(2) + counts.get(3)).as("%s", counts).isBetween(2 * (112 + 20), 2 * (112 + 45));
             if (dies) {
                 adviser.die();
             }
@@ -318,9 +320,6 @@ class SparkTwinsIT {
     /** The shuffle takes a third of all four disks, and the persisted data 40%, which Spark spreads evenly by its blocks' names. */
     @Tag("long")
     @Test
-    @ExpectedToFail(
-            value = "steered files take space that files which cannot be steered will need",
-            withExceptions = AssertionError.class)
     void dataThatAJobPersistsAfterASteeredShuffleStillFitsOnTheDisks() throws Exception {
         startOnSmallDisks();
         String shuffle = job("bypass", 450, 200);

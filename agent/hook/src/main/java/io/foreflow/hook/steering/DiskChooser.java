@@ -100,12 +100,12 @@ public final class DiskChooser {
     static int choose(double[] shares, FreeSpace space, int drawn) {
         double[] weights = new double[shares.length];
         if (space.isShort(drawn)) {
-            Arrays.setAll(weights, i -> !space.isRefuge(i, drawn) ? 0 : Double.isNaN(shares[i]) ? 1 : shares[i]);
+            Arrays.setAll(weights, i -> !space.canTake(i) ? 0 : Double.isNaN(shares[i]) ? 1 : shares[i]);
             return pick(weights, drawn);
         }
         double own = shares[drawn];
         // A better disk that has no space for this file is no better.
-        Arrays.setAll(shares, i -> shares[i] > own && !space.canTake(i, drawn) ? own : shares[i]);
+        Arrays.setAll(shares, i -> shares[i] > own && !space.canTake(i) ? own : shares[i]);
         double mean = meanOfKnown(shares);
         if (ThreadLocalRandom.current().nextDouble() * mean > own) {
             Arrays.setAll(weights, i -> shares[i] > mean ? shares[i] - mean : 0);

@@ -1,24 +1,29 @@
 package io.foreflow.hook.steering;
 
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
-/** The rule that keeps steering from filling a disk, for one choice. docs/disks.md states it. */
+/**
+ * The rule that keeps steering from filling a disk, for one choice: a disk takes another's file only while its free space is
+ * within a margin of the mean of its host's disks. Moving files does not change that mean, and without steering the fullest
+ * disk would have no more than the mean. So the margin is the most space that steering can cost, even for later files that
+ * cannot be steered. docs/disks.md states the rule, and journal/disk-shares.md compares others.
+ */
 final class FreeSpace {
-    /** YARN stops using a disk that has less free than this. */
+    /** YARN stops using a disk that has less than this part free. It is also the largest margin, as a part of the disk. */
     private static final double RESERVED = 0.10;
 
-    /** A disk is this near a limit before it gives its files up, since those may then all go to one other disk. */
-    private static final double NEAR = 0.02;
+    /** Space for files that have been begun, whose sizes are not known: this part of a disk, up to so many bytes. */
+    private static final double CUSHION = 0.02;
 
-    private static final double NEAR_BYTES_MAX = 50e9;
-
-    private static final double AMPLE = 0.25;
+    private static final double CUSHION_BYTES_MAX = 10e9;
 
     private final Candidates candidates;
     private final IntPredicate isDead;
     private final long fileBytes;
     private final long[] freeBytes;
     private final long[] totalBytes;
+    private double meanFreeBytes = Double.NaN;
 
     /** A dead disk takes no other's files, whatever space it reports. */
     FreeSpace(Candidates candidates, IntPredicate isDead, long fileBytes) {
@@ -29,52 +34,62 @@ final class FreeSpace {
         totalBytes = new long[candidates.count()];
     }
 
-    /** Whether a file may be moved here for speed: there is ample space, or at least half the room of where it was to go. */
-    boolean canTake(int directory, int drawn) {
-        double room = room(directory, RESERVED);
-        return room > 0
-                && isRefuge(directory, drawn)
-                && (room(directory, AMPLE) > 0 || 2 * room >= room(drawn, RESERVED));
+    /** Whether a file that was drawn for another disk may go here. The margin shrinks to nothing at YARN's limit. */
+    boolean canTake(int directory) {
+        double reserved = RESERVED * total(directory);
+        double margin = Math.max(0, Math.min(reserved, left(directory) - reserved - cushion(directory)));
+        return isUsable(directory) && left(directory) + margin >= meanFree();
     }
 
-    /** Whether it may take the files of a disk that is short of space. With no room, it must at least have more free. */
-    boolean isRefuge(int directory, int drawn) {
-        return !isDead.test(directory)
-                && !isShort(directory)
-                && (room(directory, RESERVED) > 0 || room(directory, 0) > room(drawn, 0));
-    }
-
-    /** Whether it is running out well before another, and so should not get even the files that the framework draws for it. */
+    /**
+     * Whether it should give up even the files that are drawn for it, so that it reaches YARN's limit, or fills, no sooner
+     * than its host does. That waits until the last moment, since those files may then all go to one slow disk.
+     */
     boolean isShort(int directory) {
-        if (!isNearALimit(directory)) {
-            return false;
+        double reserved = RESERVED * total(directory);
+        double limit = free(directory) >= reserved ? reserved : 0;
+        return left(directory) - limit <= cushion(directory) && free(directory) < meanFree();
+    }
+
+    private double meanFree() {
+        if (Double.isNaN(meanFreeBytes)) {
+            meanFreeBytes = IntStream.range(0, freeBytes.length)
+                    .filter(this::isUsable)
+                    .mapToDouble(this::free)
+                    .average()
+                    .orElse(0);
         }
-        double reserved = mostRoom(RESERVED) > 0 ? RESERVED : 0;
-        double most = mostRoom(reserved);
-        return most > 0 && 2 * room(directory, reserved) < most;
+        return meanFreeBytes;
     }
 
-    /** One that is past YARN's limit already has nothing to lose until it is nearly full. */
-    private boolean isNearALimit(int directory) {
-        double room = room(directory, RESERVED);
-        return room(directory, RESERVED + NEAR) <= 0
-                && (room(directory, 0) < NEAR_BYTES_MAX || (room >= 0 && room < NEAR_BYTES_MAX));
+    private boolean isUsable(int directory) {
+        return !isDead.test(directory) && total(directory) > 0;
     }
 
-    private double mostRoom(double reserved) {
-        double most = 0;
-        for (int directory = 0; directory < freeBytes.length; directory++) {
-            most = isDead.test(directory) ? most : Math.max(most, room(directory, reserved));
-        }
-        return most;
+    private double cushion(int directory) {
+        return Math.min(CUSHION * total(directory), CUSHION_BYTES_MAX);
     }
 
-    /** The bytes that would be left after the file, beyond this part of the disk. Many choices ask about one disk only. */
-    private double room(int directory, double reserved) {
+    /** The bytes that would be free after the file. */
+    private double left(int directory) {
+        return free(directory) - (double) fileBytes;
+    }
+
+    private double free(int directory) {
+        askOnce(directory);
+        return (double) freeBytes[directory];
+    }
+
+    private double total(int directory) {
+        askOnce(directory);
+        return (double) totalBytes[directory];
+    }
+
+    /** Many choices ask about one disk only. */
+    private void askOnce(int directory) {
         if (totalBytes[directory] == 0) {
             totalBytes[directory] = candidates.totalBytes(directory);
             freeBytes[directory] = candidates.freeBytes(directory);
         }
-        return (double) (freeBytes[directory] - fileBytes) - reserved * (double) totalBytes[directory];
     }
 }

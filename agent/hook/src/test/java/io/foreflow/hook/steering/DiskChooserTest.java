@@ -108,6 +108,34 @@ class DiskChooserTest {
         }
     }
 
+    /** Files that cannot be steered may come at any moment, and the fullest disk decides how many of them fit. */
+    @Test
+    void fullestDiskNeverHasATenthOfADiskLessFreeThanWithoutSteering() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            long[] free = random.longs(2 + random.nextInt(11), DISK_BYTES / (1 + seed % 8) - 1, DISK_BYTES)
+                    .toArray();
+            long[] stock = free.clone();
+            double[] shares = random.doubles(free.length)
+                    .map(x -> Math.max(0.02, x * x * x))
+                    .toArray();
+            long lostBytes = 0;
+            for (int file = 0; least(stock) > 0; file++) {
+                int drawn = file % free.length;
+                stock[drawn] -= 100;
+                free[DiskChooser.choose(shares.clone(), space(new Disks(free), 100), drawn)] -= 100;
+                lostBytes = Math.max(lostBytes, least(stock) - least(free));
+            }
+            assertThat(lostBytes).as("seed %d", seed).isLessThanOrEqualTo(DISK_BYTES / 10 + 200);
+        }
+    }
+
+    @Test
+    void slowDiskOfThreeIsAvoidedUntilTheOthersAreThirtyPointsFuller() {
+        assertThat(parts(percentFree(60, 31, 31), 0, 1, 1)[0]).isZero();
+        assertThat(parts(percentFree(60, 29, 29), 0, 1, 1)[0]).isCloseTo(1 / 3.0, within(0.001));
+    }
+
     @Test
     void fileIsNotMovedToADiskThatItWouldFill() {
         assertThat(DiskChooser.choose(new double[] {0, 1}, space(percentFree(90, 50), DISK_BYTES / 2), 0))
@@ -150,6 +178,10 @@ class DiskChooserTest {
         new MockAdviser(hook, DiskShares.FOR_TASKS, directories, shares).close();
         Thread.sleep(AdviceFile.LEASE_MILLIS);
         return DiskChooser.forTasks(hook.toString());
+    }
+
+    private static long least(long[] bytes) {
+        return Arrays.stream(bytes).min().orElseThrow();
     }
 
     private static Disks percentFree(int... percents) {

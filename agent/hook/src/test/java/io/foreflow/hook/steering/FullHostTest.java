@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Eleven disks of 8 TB have 14% free, which is 320 GB each before YARN stops using them. The twelfth is emptier. */
 class FullHostTest {
@@ -27,13 +26,13 @@ class FullHostTest {
 
     @Test
     void largeDiskGivesItsFilesUpOnlyJustBeforeYarnsLimitAndJustBeforeItIsFull() {
-        assertThat(LongStream.of(900, 840, 810, 790, 400, 60, 40).filter(gigabytes -> {
+        assertThat(LongStream.of(900, 815, 805, 790, 400, 15, 5).filter(gigabytes -> {
                     long[] free = new long[DISKS];
                     Arrays.fill(free, DISK_BYTES);
                     free[1] = gigabytes * 1_000_000_000;
                     return new FreeSpace(disksWith(free), disk -> false, 0).isShort(1);
                 }))
-                .containsExactly(840L, 810L, 40L);
+                .containsExactly(805L, 5L);
     }
 
     @Test
@@ -45,7 +44,6 @@ class FullHostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the others give up all of their files", withExceptions = AssertionError.class)
     void aSlowDiskGetsNoMoreThanWithoutSteeringWhileTheOthersHaveRoomForTheirOwnFiles() {
         assertThat(partOf(EMPTIER, justBeforeYarnsLimit(), 0.02)).isLessThan(1.2 / DISKS);
     }

@@ -13,7 +13,7 @@ final class Shares {
     /** What even the slowest disk that works gets, so that its recovery shows. */
     static final double TRICKLE = 0.02;
 
-    /** A disk that hangs, or that an operator wants avoided, gets files only when the others run out of space. */
+    /** A disk that hangs, or that an operator wants avoided, gets files only when the others are too full for them. */
     static final double LAST_RESORT = 1e-9;
 
     /** A wait up to this many times the shortest is as good. */
