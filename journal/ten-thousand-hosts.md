@@ -70,8 +70,20 @@ Most runs had several changes, on machines of different speeds. Where a change w
 
 The other ways were slices of racks on workers, which leave 130 ms of a heavy round on one thread, and a round that can be interrupted, which needs a place to resume in every loop. The two halves of the planner share only each reducer's sum of bytes, which is copied once a round.
 
-**This moves a promise.** A round of over 150 ms [used to end leases](bugs/long-round-keeps-leases.md), because reports waited behind it. They no longer do, and keep that deadline. But a ranking that is stuck now ends leases only after 2.2 s.
-At first the ordering thread also had to show life every 190 ms. A first round runs cold code that gives no sign, so that ended every lease twice in one run. An agent cannot tell a stuck ranking from a slow one, and a plan stands for 2 s in any case.
+**A long ranking ends no lease, and a stuck one ends them within 200 ms.** A round of over 150 ms [used to end leases](bugs/long-round-keeps-leases.md), because reports waited behind it. They no longer do, so a ranking has 2 s, for which a plan stands in any case.
+Meanwhile its thread must give a sign of life every 150 ms, which it does for each shuffle of each pass.
+
+That demand was dropped for a while, because a first round ran cold code that gave no sign, and ended every lease twice in one run. A stuck ranking then kept its leases for 2.2 s, which broke the promise of 200 ms.
+Before it was brought back, the silences were timed for 10,000 hosts of 12 disks, in processor time, after a small warm-up and on a crowded machine. Each figure is of one run.
+
+| Work | A first round, ms | Its longest silence | Where |
+|---|---|---|---|
+| 8,000 shuffles on 200 hosts each | 977 | 78 | Each shuffle's prospects |
+| One shuffle with 320,000 reducers | 304 | 77 | A pass over one shuffle's reducers |
+| 100,000 small shuffles | 809 | 135 | Picking the largest. That now gives signs too |
+
+By the wall clock, with no warm-up and two runnable threads for each core, silences reached 408 ms. So a leader that is short of cores can end leases by this thread, as by its planning thread. No large storm has been run since.
+The thread's processor time would be a sign that needs no call in any loop, but an endless loop would give it too.
 
 The simulation runs both halves on one thread. With a thread for each, every safety check passed too, and three tests of timing did not. Two allow a second for agents to find restarted controllers, which their probes only just meet.
 The third showed that a log which waits for syncs of 400 ms could count as stalled. It is now excused from 250.

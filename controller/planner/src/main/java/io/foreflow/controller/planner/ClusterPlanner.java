@@ -265,7 +265,7 @@ public final class ClusterPlanner implements Planner {
                     orderThread.execute(() -> gone.getGoneList().forEach(order.shuffles::gone));
                 },
                 pulse);
-        orderThread.execute(() -> order.shuffles.sweep(nowNanos, order.pulse));
+        orderThread.execute(() -> order.shuffles.sweep(nowNanos));
     }
 
     private void beginRound(long nowNanos, Output output) {

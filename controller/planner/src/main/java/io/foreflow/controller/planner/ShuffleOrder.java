@@ -46,7 +46,7 @@ final class ShuffleOrder {
     ShuffleOrder(Topology topology, Foresight foresight, boolean brakes) {
         layout = new FlatTopology(topology);
         disks = new DiskReadings(layout.nicBytesPerSecond);
-        shuffles = new Shuffles(disks);
+        shuffles = new Shuffles(disks, () -> pulse.run());
         urgency = new Urgency(foresight);
         ordering = new Ordering(layout, disks, brakes);
     }
@@ -64,7 +64,7 @@ final class ShuffleOrder {
     }
 
     void follow(Traffic traffic) {
-        shuffles.follow(pulsed(traffic.reducers()));
+        shuffles.follow(traffic.reducers());
     }
 
     /** Adds the shuffles' rows to a plan, once it has followed the traffic. Returns the seconds of work that the busiest disk or link has left. */

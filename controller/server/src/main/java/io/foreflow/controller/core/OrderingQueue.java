@@ -8,22 +8,24 @@ import java.util.function.LongSupplier;
 
 /**
  * The ordering thread's work: taking in demand, and ranking the shuffles. It outlasts terms, so that every task is run. No
- * transfer waits for it, and a plan stands for seconds in any case. So it may be that far behind.
+ * transfer waits for it, and a plan stands for seconds in any case. So it may be that far behind, as long as it gives
+ * signs of life.
  */
 final class OrderingQueue {
-    private static final long BEHIND_MAX_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long DUE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private record Task(Runnable work, long atNanos) {}
 
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
     private final LongSupplier clockNanos;
     private final Progress progress;
-    private volatile long doneUntilNanos;
+    private final Punctuality punctuality;
 
     OrderingQueue(LongSupplier clockNanos, Progress progress) {
         this.clockNanos = clockNanos;
         this.progress = progress;
-        this.doneUntilNanos = clockNanos.getAsLong();
+        punctuality = new Punctuality(clockNanos.getAsLong());
+        punctuality.doneUntil(clockNanos.getAsLong() + DUE_AFTER_NANOS);
     }
 
     /** Safe from any thread. The work must not throw. */
@@ -33,7 +35,7 @@ final class OrderingQueue {
 
     /** Leases are shortened by this much. Safe from any thread. */
     long lateNanos(long nowNanos) {
-        return Math.max(0, nowNanos - doneUntilNanos - BEHIND_MAX_NANOS);
+        return punctuality.lateNanos(nowNanos);
     }
 
     // On the ordering thread.
@@ -41,15 +43,17 @@ final class OrderingQueue {
     void runAll() {
         pulse();
         for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-            doneUntilNanos = task.atNanos();
+            punctuality.doneUntil(task.atNanos() + DUE_AFTER_NANOS);
             task.work().run();
             pulse();
         }
-        doneUntilNanos = clockNanos.getAsLong();
+        punctuality.doneUntil(clockNanos.getAsLong() + DUE_AFTER_NANOS);
     }
 
-    /** Only the watchdog looks for signs of life. */
+    /** A sign of life. A task that gives none for 150 ms is taken to be stuck, and leases end. */
     void pulse() {
-        progress.step();
+        if (punctuality.pulse(clockNanos.getAsLong())) {
+            progress.step();
+        }
     }
 }

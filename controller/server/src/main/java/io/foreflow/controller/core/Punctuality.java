@@ -3,7 +3,7 @@ package io.foreflow.controller.core;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How late a term's planning thread is. Every renewal is shortened by that much, so leases end within 190 ms of when the planner
+ * How late the planning or the ordering thread is. Every renewal is shortened by that much, so leases end within 190 ms of when it
  * stopped or its work was due, and yet outlast any delay that is over sooner. See journal/late-planner.md.
  */
 final class Punctuality {
@@ -23,7 +23,7 @@ final class Punctuality {
         doneUntilNanos = nowNanos;
     }
 
-    /** Safe from any thread. All else is the planning thread's. */
+    /** Safe from any thread. All else is the watched thread's. */
     long lateNanos(long nowNanos) {
         return Math.max(0, Math.max(nowNanos - aliveNanos, nowNanos - doneUntilNanos) - GRACE_NANOS);
     }

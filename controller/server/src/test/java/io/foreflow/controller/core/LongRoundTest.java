@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LongRoundTest {
     private final List<Boolean> leasedAfter200Millis = new ArrayList<>();
     private final List<Runnable> pulses = new ArrayList<>();
     private Executor orderThread = Runnable::run;
+    private Runnable orderPulse = () -> {};
     private final Rig rig = new Rig(this::slowPlanner, 10);
     private final Rig.Agent agent = rig.start(0);
     private boolean isSlow;
@@ -37,7 +37,7 @@ class LongRoundTest {
     void rankingTheShufflesMayTakeAlmostTwoSecondsAndEndsNoLease() {
         rig.pass(500);
 
-        rankFor(1900);
+        rankFor(1900, orderPulse);
         rig.pass(200);
 
         assertThat(agent.lapses).isZero();
@@ -47,15 +47,14 @@ class LongRoundTest {
     void aLeaderIsLeftWithin200MsOnceItsRankingIsTwoSecondsLate() {
         rig.pass(500);
 
-        assertThat(rankFor(2200)).isFalse();
+        assertThat(rankFor(2200, orderPulse)).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "a stuck ranking is not told from a long one", withExceptions = AssertionError.class)
     void aLeaderIsLeftWithin200MsIfItsRankingIsStuck() {
         rig.pass(500);
 
-        assertThat(rankFor(200)).isFalse();
+        assertThat(rankFor(200, () -> {})).isFalse();
     }
 
     @Test
@@ -72,11 +71,14 @@ class LongRoundTest {
     }
 
     /** Returns whether the agent had a lease at the end. */
-    private boolean rankFor(int millis) {
+    private boolean rankFor(int millis, Runnable every100Millis) {
         AtomicBoolean leased = new AtomicBoolean();
         orderThread.execute(() -> {
             rig.ordering = false;
-            rig.pass(millis);
+            for (int passed = 0; passed < millis; passed += 100) {
+                every100Millis.run();
+                rig.pass(100);
+            }
             leased.set(agent.leased);
             rig.ordering = true;
         });
@@ -93,6 +95,7 @@ class LongRoundTest {
                     }
                     if (method.getName().equals("orderOn")) {
                         orderThread = (Executor) arguments[0];
+                        orderPulse = (Runnable) arguments[1];
                     }
                     if (!isSlow || !method.getName().equals("advance")) {
                         return method.invoke(real, arguments);

@@ -43,10 +43,13 @@ public final class Shuffles {
     private final BitSet holders = new BitSet();
 
     private final DiskReadings disks;
+    private final Runnable pulse;
     private int serials;
 
-    public Shuffles(DiskReadings disks) {
+    /** @param pulse is called for each shuffle of a pass over them all, as a sign of life */
+    public Shuffles(DiskReadings disks, Runnable pulse) {
         this.disks = disks;
+        this.pulse = pulse;
     }
 
     private ShuffleState touch(long key, long nowNanos) {
@@ -87,6 +90,7 @@ public final class Shuffles {
             return;
         }
         for (ShuffleState shuffle : byKey.values()) {
+            pulse.run();
             shuffle.remainingBytes += shuffle.held.set(host, Demand.getDefaultInstance(), disks);
         }
     }
@@ -105,12 +109,14 @@ public final class Shuffles {
     public void follow(List<ReducerSums> all) {
         Long2ObjectMap<Long2ObjectMap<ReducerState>> earlier = new Long2ObjectOpenHashMap<>();
         for (ShuffleState shuffle : byKey.values()) {
+            pulse.run();
             if (!shuffle.reducers.isEmpty()) {
                 earlier.put(shuffle.key, shuffle.reducers);
                 shuffle.reducers = Long2ObjectMaps.emptyMap();
             }
         }
         for (ReducerSums sums : all) {
+            pulse.run();
             ShuffleState shuffle = touch(sums.shuffle(), sums.activeNanos());
             Long2ObjectMap<ReducerState> known = earlier.getOrDefault(shuffle.key, Long2ObjectMaps.emptyMap());
             shuffle.reducersAnnounced += sums.newReducers();
@@ -133,7 +139,7 @@ public final class Shuffles {
     }
 
     /** Drops finished shuffles. */
-    public void sweep(long nowNanos, Runnable pulse) {
+    public void sweep(long nowNanos) {
         Set<String> liveJobs = new HashSet<>();
         for (Iterator<ShuffleState> all = byKey.values().iterator(); all.hasNext(); ) {
             ShuffleState shuffle = all.next();
@@ -176,6 +182,7 @@ public final class Shuffles {
                 new PriorityQueue<>(Comparator.comparingLong(shuffle -> shuffle.remainingBytes));
         largest.addAll(active.subList(0, PLANNED_MAX));
         for (ShuffleState shuffle : active.subList(PLANNED_MAX, active.size())) {
+            pulse.run();
             if (shuffle.remainingBytes > largest.element().remainingBytes) {
                 largest.remove();
                 largest.add(shuffle);
@@ -190,6 +197,7 @@ public final class Shuffles {
     public List<ShuffleState> active(long nowNanos) {
         List<ShuffleState> active = new ArrayList<>();
         for (ShuffleState shuffle : byKey.values()) {
+            pulse.run();
             boolean recent = nowNanos - shuffle.activeNanos <= IDLE_MAX_NANOS;
             if (!shuffle.reducers.isEmpty() || (recent && shuffle.remainingBytes > 0)) {
                 active.add(shuffle);
