@@ -78,6 +78,8 @@ public final class Main {
             ForecastCommand.class,
             NightCommand.class,
             JobsCommand.class,
+            DagCommand.class,
+            PriorityCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -17,6 +20,8 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -27,6 +32,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +53,22 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     StatusHandler(Map<String, Route> routes, Supplier<Optional<String>> adminToken) {
         this.routes = routes;
         this.adminToken = adminToken;
+    }
+
+    /** Goes before this handler. It gathers as much of a body as the request's head entitles it to. */
+    ChannelHandler bodyLimit() {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                int maxBytes = Route.BODY_MAX_BYTES;
+                if (message instanceof HttpRequest head && isOperator(context.channel(), head)) {
+                    Route route = routes.get(new QueryStringDecoder(head.uri()).rawPath());
+                    maxBytes = route == null ? maxBytes : route.bodyMaxBytes();
+                }
+                context.pipeline().replace(this, null, new HttpObjectAggregator(maxBytes));
+                context.fireChannelRead(message);
+            }
+        };
     }
 
     @Override
@@ -79,16 +101,19 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         }
         Map<String, String> query = new HashMap<>();
         uri.parameters().forEach((name, values) -> query.put(name, values.get(0)));
+        Upload body = new Upload(
+                ByteBufUtil.getBytes(request.content()),
+                request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "").toLowerCase(Locale.ROOT));
         if (route.mayBeSlow()) {
             channel.pipeline().remove(ReadTimeoutHandler.class);
-            return route.handler().apply(query);
+            return route.handler().apply(query, body);
         }
-        CompletableFuture<Reply> answer = route.handler().apply(query);
+        CompletableFuture<Reply> answer = route.handler().apply(query, body);
         StatusClient.timeOut(answer, channel.eventLoop(), TimeUnit.SECONDS.toMillis(ANSWER_SECONDS));
         return answer;
     }
 
-    private boolean isOperator(Channel channel, FullHttpRequest request) {
+    private boolean isOperator(Channel channel, HttpRequest request) {
         // A browser offers its certificate to any page's request, but cannot add this header across origins.
         String offered = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         if (offered == null) {

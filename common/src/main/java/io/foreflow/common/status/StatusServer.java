@@ -11,7 +11,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.net.InetSocketAddress;
@@ -31,7 +30,6 @@ import java.util.function.Supplier;
  * the executor that owns the state it reads, so that a hung node answers 503.
  */
 public final class StatusServer implements AutoCloseable {
-    private static final int BODY_MAX_BYTES = 1 << 16;
     private static final int IDLE_SECONDS = 60;
 
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
@@ -82,6 +80,11 @@ public final class StatusServer implements AutoCloseable {
                 .thenCompose(handler)));
     }
 
+    /** A {@link #slowAction} that takes a body. */
+    public StatusServer upload(String path, int bodyMaxBytes, Function<Upload, CompletableFuture<Reply>> handler) {
+        return add(path, new Route(true, true, bodyMaxBytes, (query, body) -> handler.apply(body)));
+    }
+
     /** Starts serving if there is an address, and blocks until it is bound. */
     public StatusServer listen(Optional<Address> address, Network network, Optional<Path> adminToken) {
         address.ifPresent(present -> {
@@ -125,13 +128,16 @@ public final class StatusServer implements AutoCloseable {
                     .register(metrics);
         }
         get("/metrics", Runnable::run, query -> new Reply(Reply.OK, "text/plain; version=0.0.4", metrics.scrape()));
-        return channel -> channel.pipeline()
-                .addLast(
-                        new ReadTimeoutHandler(IDLE_SECONDS),
-                        new HttpServerCodec(),
-                        new HttpObjectAggregator(BODY_MAX_BYTES),
-                        new StatusHandler(routes, adminToken),
-                        CloseOnError.INSTANCE);
+        return channel -> {
+            StatusHandler handler = new StatusHandler(routes, adminToken);
+            channel.pipeline()
+                    .addLast(
+                            new ReadTimeoutHandler(IDLE_SECONDS),
+                            new HttpServerCodec(),
+                            handler.bodyLimit(),
+                            handler,
+                            CloseOnError.INSTANCE);
+        };
     }
 
     private StatusServer add(String path, Route route) {

@@ -3,12 +3,14 @@ package io.foreflow.controller.ledger;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.history.History;
+import io.foreflow.controller.planner.jobs.Declarations;
 import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.controller.planner.jobs.SavedLog;
 import io.foreflow.controller.raft.StateMachine.Snapshot;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.protocol.transfers.BatchWriter;
 import io.foreflow.wire.Change;
+import io.foreflow.wire.DeclarationsChange;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.RunLogChange;
@@ -58,6 +60,7 @@ public final class Ledger {
 
     private final FeatureLevel level = new FeatureLevel();
     private final RunLog runs = new RunLog();
+    private final Declarations declarations = new Declarations();
     private volatile Roster roster = Roster.EMPTY;
     private final History history;
 
@@ -112,6 +115,11 @@ public final class Ledger {
     /** As of the entries that have been entered. */
     public RunLog runs() {
         return runs;
+    }
+
+    /** As of the entries that have been entered. */
+    public Declarations declarations() {
+        return declarations;
     }
 
     /** As of the entries that have been entered. */
@@ -183,6 +191,9 @@ public final class Ledger {
             if (!entry.getRuns().isEmpty()) {
                 runs.apply(RunLogChange.parseFrom(entry.getRuns()));
             }
+            if (!entry.getDeclarations().isEmpty()) {
+                declarations.apply(DeclarationsChange.parseFrom(entry.getDeclarations()));
+            }
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a committed entry cannot be read", e);
         }
@@ -194,6 +205,9 @@ public final class Ledger {
         Map<Integer, Book> frozenBooks = books.snapshot();
         List<Supplier<StoredReducers>> frozenReducers = reducers.snapshot();
         SavedLog frozenRuns = runs.snapshot();
+        DeclarationsChange declared = DeclarationsChange.newBuilder()
+                .addAllDeclarations(declarations.all())
+                .build();
         SnapshotHeader header = SnapshotHeader.newBuilder()
                 .setFormat(level.ofSnapshots())
                 .setPlan(plan.toByteString())
@@ -205,7 +219,11 @@ public final class Ledger {
                 .setRecovering(loss.recovering())
                 .build();
         return out -> {
-            header.toBuilder().setRuns(frozenRuns.toByteString()).build().writeDelimitedTo(out);
+            header.toBuilder()
+                    .setRuns(frozenRuns.toByteString())
+                    .setDeclarations(declared.toByteString())
+                    .build()
+                    .writeDelimitedTo(out);
             BatchWriter writer = new BatchWriter(BatchWriter.Form.PACKED_EXACTLY);
             for (Map.Entry<Integer, Book> book : frozenBooks.entrySet()) {
                 book.getValue().toStored(book.getKey(), writer).writeDelimitedTo(out);
@@ -224,6 +242,7 @@ public final class Ledger {
         level.admit(header.getFormat());
         plan = StandingPlan.parseFrom(header.getPlan());
         runs.restore(SavedLog.parse(header.getRuns()));
+        declarations.restore(DeclarationsChange.parseFrom(header.getDeclarations()));
         roster = Roster.EMPTY.with(RosterChange.parseFrom(header.getRoster()));
         loss = new Loss(header.getWentBackSeconds(), header.getRecovering());
         positions.restore(header.getPositionsList());

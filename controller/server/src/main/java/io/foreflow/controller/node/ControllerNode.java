@@ -10,6 +10,8 @@ import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.jobs.JobSetup;
 import io.foreflow.controller.jobs.JobWatch;
 import io.foreflow.controller.ledger.Completeness;
+import io.foreflow.controller.lineage.LineageIntake;
+import io.foreflow.controller.lineage.PriorityOrders;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.jobs.Foresight;
@@ -47,6 +49,8 @@ public final class ControllerNode implements AutoCloseable {
     private volatile boolean warmedUp;
     private final Foresight foresight;
     private final JobWatch jobWatch;
+    private final LineageIntake lineage;
+    private final PriorityOrders priorities;
     private final Watch watch;
     private final Optional<TopologyWatch> topologyWatch;
     private final Registrar registrar;
@@ -77,6 +81,7 @@ public final class ControllerNode implements AutoCloseable {
         server.prepareFor(expected);
         foresight = new Foresight(
                 server.controller().ledger().runs(),
+                server.controller().ledger().declarations(),
                 config.jobs().nights(),
                 () -> jobs.get().rules(),
                 System::currentTimeMillis,
@@ -109,7 +114,10 @@ public final class ControllerNode implements AutoCloseable {
         server.start(log, failure::complete);
         topologyWatch.ifPresent(file -> file.start(follow));
         registrar.start(new RosterReplica(server.controller(), log), follow);
-        jobWatch = new JobWatch(jobs, foresight, new RunLogWriter(server.controller(), log), status);
+        RunLogWriter writer = new RunLogWriter(server.controller(), log);
+        jobWatch = new JobWatch(jobs, foresight, writer, status);
+        lineage = new LineageIntake(server.controller().ledger().declarations(), foresight, writer, status);
+        priorities = new PriorityOrders(foresight, writer, status);
         registerGauges();
         status.health(Runnable::run, () -> glance().ready())
                 .json("/api/status", Runnable::run, this::status)
@@ -137,6 +145,8 @@ public final class ControllerNode implements AutoCloseable {
         topologyWatch.ifPresent(TopologyWatch::close);
         registrar.close();
         jobWatch.close();
+        lineage.close();
+        priorities.close();
         watch.close();
         log.close();
         server.close();

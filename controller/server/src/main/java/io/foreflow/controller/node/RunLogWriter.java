@@ -3,12 +3,14 @@ package io.foreflow.controller.node;
 import io.foreflow.controller.core.Controller;
 import io.foreflow.controller.jobs.JobWatch;
 import io.foreflow.controller.ledger.FeatureLevel;
+import io.foreflow.controller.lineage.LineageIntake;
 import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.wire.DeclarationsChange;
 import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.RunLogChange;
 
-/** Puts changes to the log of runs in entries of their own, since they are rare and nothing waits for them. */
-record RunLogWriter(Controller controller, ReplicatedLog log) implements JobWatch.Leader {
+/** Puts changes to the log of runs and to the declarations in entries of their own, since they are rare and nothing waits for them. */
+record RunLogWriter(Controller controller, ReplicatedLog log) implements JobWatch.Leader, LineageIntake.Leader {
     @Override
     public boolean leads() {
         return controller.leadership().active();
@@ -21,10 +23,16 @@ record RunLogWriter(Controller controller, ReplicatedLog log) implements JobWatc
 
     @Override
     public void commit(RunLogChange change) {
-        LedgerEntry entry = LedgerEntry.newBuilder()
-                .setFormat(FeatureLevel.NEWEST)
-                .setRuns(change.toByteString())
-                .build();
+        commit(LedgerEntry.newBuilder().setRuns(change.toByteString()));
+    }
+
+    @Override
+    public void commit(DeclarationsChange change) {
+        commit(LedgerEntry.newBuilder().setDeclarations(change.toByteString()));
+    }
+
+    private void commit(LedgerEntry.Builder content) {
+        LedgerEntry entry = content.setFormat(FeatureLevel.NEWEST).build();
         log.append(controller.leadership().term(), entry.toByteArray()).join();
         controller.ledger().catchUp();
     }

@@ -2,6 +2,7 @@ package io.foreflow.controller.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -137,6 +138,24 @@ class JobWatchTest {
         patiently().until(() -> get("night").at("/timeline/0/end_millis").asLong() > 0);
         assertThat(get("night").at("/timeline")).hasSize(1);
         assertThat(get("jobs").findValuesAsText("name")).containsExactly("load #");
+    }
+
+    @Test
+    void aPriorityNeedsCredentialsAndOutlivesTheLeaderThatTookIt() throws Exception {
+        patiently().until(() -> get("jobs/what-if?job=extract*").get("priority").asInt() == 1);
+        HttpRequest.Builder raise =
+                request("jobs/priority?job=extract*&to=7").POST(HttpRequest.BodyPublishers.noBody());
+        assertThatThrownBy(() -> send(raise)).hasMessageContaining("admin token");
+        String token = Files.readString(directory.resolve("token")).strip();
+        patiently().ignoreExceptions().until(() -> send(request("jobs/priority?job=extract*&to=7")
+                        .header("Authorization", "Bearer " + token)
+                        .POST(HttpRequest.BodyPublishers.noBody()))
+                .contains("extract"));
+
+        Objects.requireNonNull(nodes.remove(leader())).close();
+
+        // "First" never lowers a priority.
+        assertThat(get("jobs/what-if?job=extract*").get("priority").asInt()).isEqualTo(7);
     }
 
     private void list(String name, Instant start, int minutes, String state) {

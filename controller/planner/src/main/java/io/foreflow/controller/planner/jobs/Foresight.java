@@ -9,6 +9,7 @@ import io.foreflow.wire.RunLogChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public final class Foresight {
     }
 
     private final RunLog log;
+    private final Declarations declarations;
     private final Nights nights;
     private final Supplier<List<JobRule>> rules;
     private final LongSupplier wallMillis;
@@ -56,10 +58,22 @@ public final class Foresight {
     private final AtomicInteger terms = new AtomicInteger();
     private volatile ShuffleTimes times;
 
-    /** The rules are asked for before each plan. */
+    /** With nothing from a scheduler. */
     public Foresight(
             RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis, Learning learning) {
+        this(log, new Declarations(), nights, rules, wallMillis, learning);
+    }
+
+    /** The rules are asked for before each plan. */
+    public Foresight(
+            RunLog log,
+            Declarations declarations,
+            Nights nights,
+            Supplier<List<JobRule>> rules,
+            LongSupplier wallMillis,
+            Learning learning) {
         this.log = log;
+        this.declarations = declarations;
         this.learning = learning;
         this.nights = nights;
         this.rules = rules;
@@ -69,7 +83,7 @@ public final class Foresight {
         slowdowns = new Slowdowns(log);
         listings = new Listings(
                 log, nights, run -> slowdowns.completed(management.completed(times.completed(run))), fetchTimes);
-        survey = new Survey(log, nights, rules, wallMillis);
+        survey = new Survey(log, declarations, nights, rules, wallMillis);
     }
 
     /** With no source of jobs' names and times, so that rules match only ids. */
@@ -132,9 +146,9 @@ public final class Foresight {
         return slowdowns;
     }
 
-    /** Whether any resource manager has listed a job, without which there is no use in timing shuffles. */
+    /** Whether any resource manager or scheduler has told of a job, without which there is no use in timing shuffles. */
     public boolean knowsJobs() {
-        return !log.runs().isEmpty();
+        return !log.runs().isEmpty() || !declarations.isEmpty();
     }
 
     public int storedRuns() {
@@ -169,13 +183,14 @@ public final class Foresight {
         }
         Tonight tonight = survey.latest();
         matched.follow(rules.get(), active.size());
-        return new Outlook(
+        Outlook learnt = new Outlook(
                 IntStream.range(0, runs.size())
                         .mapToObj(i -> prospectOf(underKeptIds.get(i), runs.get(i), tonight, nowMillis))
                         .toList(),
                 tonight.resemblesRoutine,
                 tonight.chainSeconds,
                 tonight.comingBytes);
+        return survey.declaredChains().complete(learnt, runs, tonight);
     }
 
     public Forecast forecast() {
@@ -220,6 +235,28 @@ public final class Foresight {
     /** Each after those that it waits for. */
     public List<LearntJob> learnt() {
         return newestRoutine().jobs.stream().map(LearntJob::of).toList();
+    }
+
+    /** Throws {@link io.foreflow.common.BadInputException} unless the pattern names one job that is queued or running. */
+    public Reprioritizing reprioritizing(String pattern, Reprioritizing.Wish wish) {
+        renewed();
+        Map<String, JobRun> byId = new LinkedHashMap<>();
+        // With no source of jobs, one is known only by its shuffles.
+        Stream.concat(log.running().stream(), times.active().stream().map(shuffle -> runOf(shuffle.jobId())))
+                .filter(run -> run.getEndMillis() == 0)
+                .forEach(run -> byId.put(run.getId(), run));
+        List<JobRun> unended = List.copyOf(byId.values());
+        return Reprioritizing.of(
+                Priorities.choose(pattern, unended),
+                wish,
+                unended,
+                rules.get(),
+                Priorities.in(declarations),
+                survey.copy(times));
+    }
+
+    public List<ScheduledTask> scheduledTasks() {
+        return declarations.graph().describe(log.running());
     }
 
     /** See {@link NightReport#of}. */
@@ -281,7 +318,7 @@ public final class Foresight {
     }
 
     private Prospect prospectOf(ShuffleProgress shuffle, JobRun run, Tonight tonight, long nowMillis) {
-        JobRule rule = matched.of(run);
+        JobRule rule = Priorities.in(declarations).ruleOf(run, matched.of(run));
         double ageSeconds = (nowMillis - tonight.nowMillis) / 1e3;
         return tonight.partOf(shuffle.jobId())
                 .map(part -> {

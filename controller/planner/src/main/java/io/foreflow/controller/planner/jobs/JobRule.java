@@ -58,6 +58,10 @@ public record JobRule(
         return rules.stream().map(key).flatMap(Optional::stream).findFirst();
     }
 
+    JobRule withPriority(int other) {
+        return new JobRule(match, user, queue, tenant, Optional.of(other), deadline, after, batch);
+    }
+
     public String tenantOrDefault() {
         return tenant.orElse("default");
     }

@@ -14,23 +14,30 @@ final class Learner {
     private static final int REST_FACTOR = 100;
 
     /** What a routine rests on, but for the content of the runs. */
-    private record Basis(long night, int earlierRuns, List<JobRule> rules) {}
+    private record Basis(long night, int earlierRuns, List<JobRule> rules, long graphFingerprint) {}
 
     private record Learnt(Routine routine, Basis basis, PackedRuns runs, long atMillis, long tookMillis) {}
 
     private final RunLog log;
+    private final Supplier<TaskGraph> graph;
     private final Nights nights;
     private final Supplier<List<JobRule>> rules;
     private final LongSupplier wallMillis;
     private volatile Learnt learnt;
     private volatile Basis lastSeen;
 
-    Learner(RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis) {
+    Learner(
+            RunLog log,
+            Supplier<TaskGraph> graph,
+            Nights nights,
+            Supplier<List<JobRule>> rules,
+            LongSupplier wallMillis) {
         this.log = log;
+        this.graph = graph;
         this.nights = nights;
         this.rules = rules;
         this.wallMillis = wallMillis;
-        lastSeen = new Basis(0, 0, List.of());
+        lastSeen = new Basis(0, 0, List.of(), 0);
         learnt = new Learnt(routineOf(PackedRuns.EMPTY, lastSeen), lastSeen, PackedRuns.EMPTY, 0, 0);
     }
 
@@ -43,7 +50,7 @@ final class Learner {
         return basisOf(log.runs()).earlierRuns < QUICK_RUNS;
     }
 
-    /** Whether a night has ended, runs have come or gone, or rules have changed, and that is not learnt yet. */
+    /** Whether a night has ended, runs have come or gone, or rules or the tasks' order have changed, and that is not learnt yet. */
     boolean isFarBehind() {
         return !basisOf(log.runs()).equals(learnt.basis);
     }
@@ -87,13 +94,15 @@ final class Learner {
                 rules.get().stream()
                         .filter(rule ->
                                 rule.batch().isPresent() || !rule.after().isEmpty())
-                        .toList());
+                        .toList(),
+                graph.get().fingerprintBefore(nights.firstMillisOf(night)));
     }
 
     private Routine routineOf(PackedRuns runs, Basis basis) {
         List<JobRun> earlier = Retention.reachingRecent(runs.subList(0, basis.earlierRuns), nights, basis.night);
         LongLived longLived = new LongLived(earlier, basis.night, basis.rules, nights);
-        Routine routine = new Routine(Retention.recent(earlier, nights, basis.night), longLived, basis.rules, nights);
+        Routine routine = new Routine(
+                Retention.recent(earlier, nights, basis.night), longLived, basis.rules, nights, graph.get());
         routine.trim();
         return routine;
     }

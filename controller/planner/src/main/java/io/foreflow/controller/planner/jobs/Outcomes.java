@@ -147,7 +147,7 @@ final class Outcomes {
             if (!isUsual && part.state == JobState.RUNNING && draws.get(draw).goesByShuffles) {
                 end[draw] = part.needSeconds * draws.get(draw).factor;
             } else if (run.isPresent()) {
-                end[draw] = endOf(part.job, run.get(), draw, random);
+                end[draw] = endOf(part, run.get(), draw, random);
             } else {
                 end[draw] = Math.max(end[draw], drawRelease(part, release, draw, random));
                 if (isUsual ? !part.isCounted : (offset + draw * GOLDEN_RATIO) % 1 >= chance) {
@@ -171,13 +171,23 @@ final class Outcomes {
     }
 
     /** Nothing says when a queue will let a job go. It is expected to at the usual time or at once, and may take as long again. */
-    private double endOf(RecurringJob job, JobRun run, int draw, SplittableRandom random) {
+    private double endOf(Part part, JobRun run, int draw, SplittableRandom random) {
+        RecurringJob job = part.job;
         if (run.getEndMillis() != 0) {
             return tonight.secondsTo(run.getEndMillis());
         }
         double waited = -tonight.secondsTo(run.getStartMillis());
         double wait = Math.max(job.queuedSeconds - waited, draw == draws.size() ? 0 : waited * random.nextDouble());
-        return (run.getQueued() ? Math.max(0, wait) : 0) + secondsLeft(job, tonight.ageSeconds(run), draw, random);
+        return (run.getQueued() ? Math.max(0, wait) : 0)
+                + (part.isRaised ? shareLeftIfFirst(part, random) : 1)
+                        * secondsLeft(job, tonight.ageSeconds(run), draw, random);
+    }
+
+    /** A job that is late while it fetches nothing may be slow at other work, so it gains no more than on a usual night. */
+    private double shareLeftIfFirst(Part part, SplittableRandom random) {
+        double usual = secondsLeft(part.job, tonight.ageSeconds(part.sample()), draws.size(), random);
+        double least = tonight.isFetching(part) ? 0 : part.job.needSeconds(0) / Math.max(1, part.job.runSeconds);
+        return usual <= 0 ? 1 : Math.min(1, Math.max(least, part.needSeconds / usual));
     }
 
     private double secondsLeft(RecurringJob job, double ageSeconds, int draw, SplittableRandom random) {

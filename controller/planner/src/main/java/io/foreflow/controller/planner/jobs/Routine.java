@@ -18,9 +18,10 @@ import java.util.OptionalDouble;
 import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs of a usual night and the order among them, as earlier nights and the operator's rules give them. */
+/** The jobs of a usual night and the order among them, as earlier nights, schedulers and the operator's rules give them. */
 final class Routine {
     /** Fewer nights give more false edges, and more are slower to follow a change. */
     private static final int NIGHTS_MAX = 5;
@@ -41,6 +42,7 @@ final class Routine {
 
     final LongLived longLived;
     final JobNames names;
+    final TaskGraph graph;
     /** Each after its predecessors. */
     final List<RecurringJob> jobs;
 
@@ -67,7 +69,8 @@ final class Routine {
     private final Map<Identity, RecurringJob> byIdentity = new Object2ObjectOpenHashMap<>();
 
     /** Takes earlier nights' runs, in the order of their starts. */
-    Routine(List<JobRun> earlier, LongLived longLived, List<JobRule> rules, Nights nights) {
+    Routine(List<JobRun> earlier, LongLived longLived, List<JobRule> rules, Nights nights, TaskGraph graph) {
+        this.graph = graph;
         this.longLived = longLived;
         marginSeconds = Math.max(EARLY_SECONDS, (double) nights.period().toSeconds() / EARLY_PERIOD_PARTS);
         NavigableMap<Long, List<JobRun>> byNight = nights.split(longLived.batchOf(earlier));
@@ -117,13 +120,21 @@ final class Routine {
                 .forEach(pattern -> byPattern.computeIfAbsent(pattern, key -> all.stream()
                         .filter(before -> JobNames.matches(pattern, before.newest()))
                         .toList())));
+        Map<RecurringJob, List<RecurringJob>> scheduled = graph.predecessorsAmong(all);
         for (RecurringJob job : all) {
-            List<RecurringJob> stated = byPattern.isEmpty()
+            List<RecurringJob> ruled = byPattern.isEmpty()
                     ? List.of()
                     : JobRule.of(job.newest(), rules).after().stream()
                             .flatMap(pattern -> byPattern.getOrDefault(pattern, List.of()).stream())
                             .toList();
+            List<RecurringJob> stated = scheduled.containsKey(job)
+                    ? Stream.concat(ruled.stream(), scheduled.getOrDefault(job, List.of()).stream())
+                            .toList()
+                    : ruled;
             dependencies.link(job, stated);
+            if (scheduled.containsKey(job)) {
+                dropGuesses(job, stated);
+            }
             job.predecessors = those(job.predecessors, before -> !isOtherRun(before, job));
         }
         jobs = inOrder(all);
@@ -146,6 +157,18 @@ final class Routine {
 
     Optional<RecurringJob> find(Identity identity) {
         return Optional.ofNullable(byIdentity.get(identity));
+    }
+
+    /** A scheduler has said what the job waits for. It may not know all, so what the times have proven stays. */
+    private void dropGuesses(RecurringJob job, List<RecurringJob> stated) {
+        job.predecessors = those(
+                job.predecessors,
+                before -> stated.contains(before)
+                        || !job.isUnproven(before)
+                        || graph.haveOneTask(before.newest(), job.newest()));
+        job.doubts = job.doubts.stream()
+                .filter(doubt -> job.predecessors.containsAll(doubt.jobs()))
+                .toList();
     }
 
     /** Whether that is a further run of a job, which comes too late or too seldom to be the one that this job waits for. */

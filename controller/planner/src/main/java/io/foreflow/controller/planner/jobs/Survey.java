@@ -11,6 +11,7 @@ import java.util.function.Supplier;
  */
 final class Survey {
     private final RunLog log;
+    private final Declarations declarations;
     private final Nights nights;
     private final Supplier<List<JobRule>> rules;
     private final LongSupplier wallMillis;
@@ -22,13 +23,20 @@ final class Survey {
     private volatile Optional<Survey> ofRounds = Optional.empty();
 
     private volatile Tonight latest;
+    private volatile DeclaredChains declaredChains = new DeclaredChains(TaskGraph.EMPTY, 0);
 
-    Survey(RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis) {
+    Survey(
+            RunLog log,
+            Declarations declarations,
+            Nights nights,
+            Supplier<List<JobRule>> rules,
+            LongSupplier wallMillis) {
         this.log = log;
+        this.declarations = declarations;
         this.nights = nights;
         this.rules = rules;
         this.wallMillis = wallMillis;
-        learner = new Learner(log, nights, rules, wallMillis);
+        learner = new Learner(log, declarations::graph, nights, rules, wallMillis);
         long nowMillis = wallMillis.getAsLong();
         runs = new TonightsRuns(learner.routine(), nights.numberAt(nowMillis));
         latest = tonightOf(new ShuffleTimes(log, nowMillis), nowMillis);
@@ -37,6 +45,11 @@ final class Survey {
     /** It never waits. */
     Tonight latest() {
         return latest;
+    }
+
+    /** As of the last renewal. It never waits. */
+    DeclaredChains declaredChains() {
+        return declaredChains;
     }
 
     /** See {@link Learner#learnIfWorthwhile}. */
@@ -51,6 +64,7 @@ final class Survey {
 
     /** It first learns what is new of the earlier nights if that is quick, or if it is to wait for that anyway. */
     Tonight renew(ShuffleTimes times, boolean awaitsLearning) {
+        declaredChains = DeclaredChains.of(declarations.graph(), log.running());
         if (awaitsLearning || learner.isQuick()) {
             learner.learn();
         }
@@ -63,10 +77,17 @@ final class Survey {
                 }
                 runs.follow(log.runs());
                 matched.follow(rules.get(), runs.routine.jobs.size());
-                return tonightOf(times, nowMillis);
+                Tonight tonight = tonightOf(times, nowMillis);
+                tonight.raise(Priorities.in(declarations).raisedAmong(log.running(), matched::of));
+                return tonight;
             });
             return latest;
         }
+    }
+
+    /** Tonight as of the last renewal's runs, for the caller alone. */
+    synchronized Tonight copy(ShuffleTimes times) {
+        return ofRounds.map(survey -> survey.copy(times)).orElseGet(() -> tonightOf(times, wallMillis.getAsLong()));
     }
 
     private synchronized Optional<Survey> followRoutine() {
@@ -75,7 +96,9 @@ final class Survey {
             runs = new TonightsRuns(routine, runs.night);
             ofRounds = routine.jobs.stream().anyMatch(job -> job.isExpected)
                     ? Optional.empty()
-                    : routine.longLived.rounds().map(rounds -> new Survey(log, rounds, rules, wallMillis));
+                    : routine.longLived
+                            .rounds()
+                            .map(rounds -> new Survey(log, declarations, rounds, rules, wallMillis));
         }
         return ofRounds;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -64,6 +65,9 @@ final class Tonight {
         boolean isAwaited;
         /** It has failed, or is held up by a job that has, and the jobs after it have not gone on without it. */
         boolean awaitsRerun;
+
+        /** An operator has put it before the jobs that it usually runs among. */
+        boolean isRaised;
 
         /** What it still needs if its shuffles go first. */
         double needSeconds;
@@ -164,6 +168,16 @@ final class Tonight {
         }
         unknownRuns = List.copyOf(runs.unknown().values());
         resemblesRoutine = !parts.isEmpty() && isFaithful(unknownRuns.size() - routine.oneOffCount);
+    }
+
+    /** Takes the ids of all the runs that are raised. Call it before another thread has this. */
+    void raise(Set<String> ids) {
+        parts.forEach(part ->
+                part.isRaised = !part.needsStart() && ids.contains(part.sample().getId()));
+    }
+
+    boolean isFetching(Part part) {
+        return fetchSecondsByJobId.containsKey(part.sample().getId());
     }
 
     Optional<Part> partOf(String jobId) {

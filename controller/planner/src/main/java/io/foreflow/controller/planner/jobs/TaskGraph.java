@@ -1,0 +1,315 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.wire.Declaration;
+import io.foreflow.wire.Declaration.Kind;
+import io.foreflow.wire.JobRun;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The order among schedulers' tasks, as their {@link Declarations} give it, and which task each application is of. Each task has two
+ * points, its start and its end, and a DAG's tasks lie between the DAG's own. It does not change once it is built.
+ */
+final class TaskGraph {
+    static final TaskGraph EMPTY = new TaskGraph(List.of());
+
+    /** For every task until one has ended, so that the chain with the most tasks counts as the longest. */
+    private static final double ASSUMED_SECONDS = 300;
+
+    /** A job behind more than this many is taken to wait for those that usually end last. */
+    private static final int PREDECESSORS_MAX = 64;
+
+    private static final class Point {
+        final Task task;
+        final Set<Point> next = new LinkedHashSet<>();
+        boolean isVisited;
+        /** The longest chain of tasks from here on. */
+        double secondsAfter;
+
+        Point(Task task) {
+            this.task = task;
+        }
+    }
+
+    private static final class Task {
+        final String key;
+        final Point start = new Point(this);
+        final Point end = new Point(this);
+        final Map<Kind, Declaration> stated = new EnumMap<>(Kind.class);
+        Optional<Task> parent = Optional.empty();
+        boolean hasChildren;
+        boolean isSilent;
+        /** The scheduler has said what comes before or after it, if only that nothing does. */
+        boolean isOrdered;
+
+        Task(String key) {
+            this.key = key;
+            start.next.add(end);
+        }
+
+        String name() {
+            return key.substring(key.indexOf('\t') + 1);
+        }
+
+        List<String> values(Kind kind) {
+            return stated.getOrDefault(kind, Declaration.getDefaultInstance()).getValuesList();
+        }
+
+        long millis(Kind kind) {
+            return stated.getOrDefault(kind, Declaration.getDefaultInstance()).getAtMillis();
+        }
+
+        OptionalDouble measuredSeconds() {
+            return stated.containsKey(Kind.STARTED)
+                            && values(Kind.ENDED)
+                                    .equals(List.of(values(Kind.STARTED).get(0), "done"))
+                    ? OptionalDouble.of(Math.max(0, millis(Kind.ENDED) - millis(Kind.STARTED)) / 1e3)
+                    : OptionalDouble.empty();
+        }
+
+        String state() {
+            long lastMillis = Math.max(millis(Kind.STARTED), millis(Kind.ENDED));
+            if (lastMillis == 0
+                    || lastMillis < parent.map(dag -> dag.millis(Kind.STARTED)).orElse(0L)) {
+                return isSilent ? "silent" : "waiting";
+            }
+            return millis(Kind.ENDED) < lastMillis
+                    ? "running"
+                    : values(Kind.ENDED).get(1);
+        }
+    }
+
+    private final Map<String, Task> tasks = new TreeMap<>();
+    private final Map<String, Task> byLowerCaseName = new HashMap<>();
+    private final Map<String, Declaration> submissionsById = new HashMap<>();
+    /** The oldest first. */
+    private final List<Declaration> submissions = new ArrayList<>();
+
+    /** Each before those that it leads to. */
+    private final List<Point> points = new ArrayList<>();
+
+    private long orderHash;
+
+    /** Takes the oldest first. */
+    TaskGraph(List<Declaration> declarations) {
+        for (Declaration declaration : declarations) {
+            switch (declaration.getKind()) {
+                case SUBMITTED_BY -> {
+                    submissionsById.put(declaration.getSubject(), declaration);
+                    submissions.add(declaration);
+                }
+                case PRIORITY, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+                default -> {
+                    Task task = task(declaration.getSubject());
+                    task.stated.put(declaration.getKind(), declaration);
+                    // Of several schedulers' tasks with one name, the one that was heard of last counts.
+                    byLowerCaseName.put(task.name().toLowerCase(Locale.ROOT), task);
+                }
+            }
+        }
+        List<Task> described = List.copyOf(tasks.values());
+        described.forEach(this::adoptListed);
+        described.forEach(this::link);
+        sortPoints();
+        double assumedSeconds = tasks.values().stream()
+                .filter(task -> task.isOrdered && !task.hasChildren)
+                .flatMapToDouble(task -> task.measuredSeconds().stream())
+                .average()
+                .orElse(ASSUMED_SECONDS);
+        for (int i = points.size() - 1; i >= 0; i--) {
+            Point point = points.get(i);
+            Task task = point.task;
+            point.next.forEach(next -> point.secondsAfter = Math.max(point.secondsAfter, next.secondsAfter));
+            if (point == task.start && !task.hasChildren && !task.isSilent) {
+                point.secondsAfter += task.measuredSeconds().orElse(assumedSeconds);
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return tasks.isEmpty();
+    }
+
+    /** The longest chain of tasks that wait for the run's own. */
+    double secondsAfter(JobRun run) {
+        return taskOf(run).map(task -> task.end.secondsAfter).orElse(0.0);
+    }
+
+    /** It changes with the order among the tasks, and with the applications that are tied to them before that time. */
+    long fingerprintBefore(long millis) {
+        return orderHash
+                + Search.countWhile(
+                        submissions.size(), place -> submissions.get(place).getAtMillis() < millis);
+    }
+
+    /** For each job whose task the scheduler has placed, the jobs that it waits for, through any tasks that submit none. */
+    Map<RecurringJob, List<RecurringJob>> predecessorsAmong(List<RecurringJob> jobs) {
+        Map<Task, List<RecurringJob>> byTask = new HashMap<>();
+        jobs.forEach(
+                job -> taskOf(job.newest()).ifPresent(task -> byTask.computeIfAbsent(task, key -> new ArrayList<>())
+                        .add(job)));
+        Map<RecurringJob, List<RecurringJob>> predecessors = new HashMap<>();
+        Map<Point, Set<RecurringJob>> reaching = new HashMap<>();
+        for (Point point : points) {
+            List<RecurringJob> own = byTask.getOrDefault(point.task, List.of());
+            boolean isStart = point == point.task.start;
+            // A job that is not expected may not run, and then hides nothing.
+            boolean hidesEarlier = !point.task.hasChildren && own.stream().anyMatch(job -> job.isExpected);
+            List<RecurringJob> passed = Stream.concat(
+                            !isStart && hidesEarlier ? Stream.empty() : reaching.getOrDefault(point, Set.of()).stream(),
+                            isStart ? Stream.empty() : own.stream())
+                    .sorted(Comparator.comparingDouble((RecurringJob job) -> -job.startSeconds - job.tookSeconds)
+                            .thenComparingInt(job -> job.index))
+                    .limit(PREDECESSORS_MAX)
+                    .toList();
+            if (isStart) {
+                own.forEach(job -> predecessors.put(job, passed));
+            }
+            reaching.remove(point);
+            point.next.forEach(next ->
+                    reaching.computeIfAbsent(next, key -> new LinkedHashSet<>()).addAll(passed));
+        }
+        return predecessors;
+    }
+
+    /** Whether the runs are of one task, within which the scheduler knows of no order. */
+    boolean haveOneTask(JobRun one, JobRun other) {
+        return taskOf(one).equals(taskOf(other));
+    }
+
+    /** Each after those that it waits for. */
+    List<ScheduledTask> describe(List<JobRun> unended) {
+        Map<Optional<Task>, List<String>> applications = unended.stream()
+                .collect(Collectors.groupingBy(this::taskOf, Collectors.mapping(JobRun::getId, Collectors.toList())));
+        Map<Point, List<String>> after = new HashMap<>();
+        tasks.values().forEach(task -> task.end.next.stream()
+                .filter(next -> next == next.task.start)
+                .forEach(next ->
+                        after.computeIfAbsent(next, key -> new ArrayList<>()).add(task.name())));
+        return points.stream()
+                .filter(point -> point == point.task.start && point.task.isOrdered)
+                .map(point -> point.task)
+                .map(task -> new ScheduledTask(
+                        task.key.substring(0, task.key.indexOf('\t')),
+                        task.name(),
+                        task.state(),
+                        task.measuredSeconds().orElse(0),
+                        task.end.secondsAfter,
+                        after.getOrDefault(task.start, List.of()),
+                        applications.getOrDefault(Optional.of(task), List.of())))
+                .toList();
+    }
+
+    /** By what Spark's listener has said, or else by its tags, as in "etl [sales/load]", or else by its name. */
+    private Optional<Task> taskOf(JobRun run) {
+        if (tasks.isEmpty()) {
+            return Optional.empty();
+        }
+        String name = run.getName().toLowerCase(Locale.ROOT);
+        int tags = name.endsWith("]") ? name.lastIndexOf(" [") : -1;
+        String wanted =
+                tags < 0 ? name : name.substring(tags + 2, name.length() - 1).replace('/', '.');
+        return Optional.ofNullable(submissionsById.get(run.getId()))
+                .map(submission -> tasks.get(submission.getValues(0)))
+                .filter(task -> task.isOrdered)
+                .or(() -> Optional.ofNullable(byLowerCaseName.get(wanted)))
+                .filter(task -> task.isOrdered);
+    }
+
+    private Task task(String key) {
+        return tasks.computeIfAbsent(key, unused -> {
+            Task task = new Task(key);
+            byLowerCaseName.putIfAbsent(task.name().toLowerCase(Locale.ROOT), task);
+            return task;
+        });
+    }
+
+    private void adoptListed(Task dag) {
+        dag.values(Kind.TASKS).forEach(key -> adopt(dag, task(key)));
+        dag.values(Kind.SILENT_TASKS).forEach(key -> task(key).isSilent = true);
+    }
+
+    private void adopt(Task parent, Task child) {
+        child.parent = Optional.of(parent);
+        parent.hasChildren = true;
+        join(parent.start, child.start);
+        join(child.end, parent.end);
+    }
+
+    private void link(Task task) {
+        if (task.parent.isEmpty() && task.stated.containsKey(Kind.PARENT)) {
+            Task parent = task(task.values(Kind.PARENT).get(0));
+            if (parent.millis(Kind.TASKS) > task.millis(Kind.PARENT)) {
+                // Its DAG has since been listed without it.
+                return;
+            }
+            adopt(parent, task);
+        }
+        if (task.parent.isPresent()) {
+            task.values(Kind.NEXT_IN_DAG).forEach(key -> order(task, task(key)));
+        }
+        task.values(Kind.DOWNSTREAM).forEach(key -> order(task, task(key)));
+        task.values(Kind.UPSTREAM).forEach(key -> order(task(key), task));
+        task.isOrdered |= Stream.of(Kind.TASKS, Kind.NEXT_IN_DAG, Kind.UPSTREAM)
+                .anyMatch(
+                        kind -> task.stated.containsKey(kind) && (kind != Kind.NEXT_IN_DAG || task.parent.isPresent()));
+    }
+
+    private void order(Task before, Task after) {
+        join(before.end, after.start);
+        before.isOrdered = after.isOrdered = true;
+    }
+
+    private void join(Point from, Point to) {
+        if (from.next.add(to)) {
+            orderHash += (long) from.task.key.hashCode() * (to.task.key.hashCode() + (1L << Integer.SIZE));
+        }
+    }
+
+    /** Depth first, with no recursion, since a chain may be very long. The link that closes a cycle is dropped. */
+    private void sortPoints() {
+        Set<Point> open = new LinkedHashSet<>();
+        Deque<Map.Entry<Point, Iterator<Point>>> path = new ArrayDeque<>();
+        // So a cycle is broken before the task that started first, which waited for an earlier night's run.
+        List<Point> roots = tasks.values().stream()
+                .sorted(Comparator.comparing((Task task) -> !task.stated.containsKey(Kind.STARTED))
+                        .thenComparingLong(task -> task.millis(Kind.STARTED)))
+                .map(task -> task.start)
+                .toList();
+        Iterator<Point> unvisited = roots.iterator();
+        while (!path.isEmpty() || unvisited.hasNext()) {
+            Iterator<Point> choices =
+                    path.isEmpty() ? unvisited : path.getFirst().getValue();
+            if (!choices.hasNext()) {
+                points.add(path.removeFirst().getKey());
+                open.remove(points.get(points.size() - 1));
+                continue;
+            }
+            Point next = choices.next();
+            if (open.contains(next)) {
+                choices.remove();
+            } else if (!next.isVisited) {
+                next.isVisited = true;
+                open.add(next);
+                path.addFirst(Map.entry(next, next.next.iterator()));
+            }
+        }
+        Collections.reverse(points);
+    }
+}

@@ -1,0 +1,244 @@
+package io.foreflow.controller.lineage;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Json;
+import io.foreflow.common.model.Names;
+import io.foreflow.wire.Declaration;
+import io.foreflow.wire.Declaration.Kind;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/**
+ * Takes from one OpenLineage event what it says of the order and the state of tasks. Its datasets are left out, since a job that
+ * reads a table need not wait for the job that writes it. See journal/taking-the-schedulers-dag.md.
+ */
+final class LineageEvent {
+    private static final int NAME_MAX_CHARACTERS = 1000;
+
+    /** Each name is stored with its namespace, so a short event can name very much. */
+    private static final int NAMED_MAX_CHARACTERS = 8 << 20;
+
+    private static final int DECLARATION_MAX_BYTES = 2_000_000;
+
+    /** An event from the future would stand until then. A time with no zone may be most of a day ahead. */
+    private static final Duration AHEAD_MAX = Duration.ofDays(1);
+
+    private static final DateTimeFormatter TIMES = DateTimeFormatter.ISO_DATE_TIME.withZone(ZoneOffset.UTC);
+
+    private static final Pattern AIRFLOW_ID = Pattern.compile("[\\w.-]+", Pattern.UNICODE_CHARACTER_CLASS);
+
+    private final List<Declaration> declarations = new ArrayList<>();
+    private final JsonNode event;
+    private final JsonNode facets;
+    private final String namespace;
+    private final String task;
+    private final long atMillis;
+    private int namedCharacters;
+
+    private LineageEvent(JsonNode event, long nowMillis) {
+        this.event = event;
+        facets = event.at("/run/facets");
+        task = keyOf(event.path("job"), "job");
+        namespace = event.at("/job/namespace").asText();
+        atMillis = millisOf(text(event.path("eventTime"), "eventTime"), nowMillis);
+    }
+
+    /** Throws {@link BadInputException} if it is no event. */
+    static List<Declaration> read(byte[] json, long nowMillis) throws IOException {
+        JsonNode event;
+        try {
+            event = Json.MAPPER
+                    .reader()
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readTree(json);
+        } catch (JsonProcessingException e) {
+            throw new BadInputException("the event is not one JSON object: " + e.getOriginalMessage(), e);
+        }
+        if (!event.isObject()) {
+            throw new BadInputException("the event is not one JSON object; send each in a request of its own");
+        }
+        return event.has("dataset") && !event.has("job") ? List.of() : new LineageEvent(event, nowMillis).read();
+    }
+
+    private List<Declaration> read() {
+        JsonNode type = event.at("/job/facets/jobType");
+        String jobType = type.path("jobType").asText();
+        JsonNode parent = facets.at("/parent/job");
+        if (type.path("integration").asText().equals("SPARK")) {
+            // The queries of an application are no tasks. Nor is it one itself if it has a parent, since many share a
+            // name.
+            if (!jobType.equals("APPLICATION")) {
+                return List.of();
+            }
+            JsonNode id = facets.at("/spark_applicationDetails/applicationId");
+            if (id.isTextual()) {
+                String submitter = parent.isObject() ? keyOf(parent, "parent.job") : task;
+                declare(text(id, "applicationId"), Kind.SUBMITTED_BY, Stream.of(submitter));
+            }
+            if (parent.isObject()) {
+                return declarations;
+            }
+        }
+        if (!jobType.equals("QUERY")) {
+            readState();
+            readOrder(jobType.equals("DAG"), parent);
+            readAirflowDag(event.at("/job/facets/airflow/tasks"));
+            readAirflowTask(facets.at("/airflow/task"), parent.path("name").asText());
+        }
+        return declarations;
+    }
+
+    private void readState() {
+        String type = event.path("eventType").asText("OTHER");
+        if (event.has("run")) {
+            String run = text(event.at("/run/runId"), "run.runId");
+            switch (type) {
+                case "START" -> declare(task, Kind.STARTED, Stream.of(run));
+                case "COMPLETE" -> declare(task, Kind.ENDED, Stream.of(run, "done"));
+                case "FAIL", "ABORT" -> declare(task, Kind.ENDED, Stream.of(run, "failed"));
+                case "RUNNING", "OTHER" -> {}
+                default ->
+                    throw new BadInputException("eventType must be START, RUNNING, COMPLETE, ABORT, FAIL or OTHER");
+            }
+        }
+    }
+
+    private void readOrder(boolean isDag, JsonNode parent) {
+        if (parent.isObject()) {
+            // A DAG's parent is the task that triggered it, which need not wait for it.
+            declare(task, isDag ? Kind.UPSTREAM : Kind.PARENT, Stream.of(keyOf(parent, "parent.job")));
+        }
+        readDependencies("upstream", Kind.UPSTREAM);
+        readDependencies("downstream", Kind.DOWNSTREAM);
+    }
+
+    private void readDependencies(String side, Kind kind) {
+        JsonNode listed = facets.path("jobDependencies").path(side);
+        if (listed.isArray()) {
+            declare(
+                    task,
+                    kind,
+                    StreamSupport.stream(listed.spliterator(), false)
+                            .filter(dependency -> dependency
+                                    .path("sequence_trigger_rule")
+                                    .asText("FINISH_TO_START")
+                                    .equals("FINISH_TO_START"))
+                            .map(dependency -> keyOf(dependency.path("job"), "jobDependencies." + side + ".job")));
+        }
+    }
+
+    private void readAirflowDag(JsonNode tasks) {
+        if (tasks.isObject()) {
+            String dag = event.at("/job/name").asText();
+            declare(task, Kind.TASKS, tasks.properties().stream().map(each -> keyIn(dag, each.getKey())));
+            declare(
+                    task,
+                    Kind.SILENT_TASKS,
+                    tasks.properties().stream()
+                            .filter(each ->
+                                    !each.getValue().path("emits_ol_events").asBoolean(true))
+                            .map(each -> keyIn(dag, each.getKey())));
+            for (Map.Entry<String, JsonNode> each : tasks.properties()) {
+                readNextInDag(keyIn(dag, each.getKey()), each.getValue(), dag);
+            }
+        }
+    }
+
+    private void readAirflowTask(JsonNode details, String dag) {
+        if (!dag.isEmpty()) {
+            readNextInDag(task, details, dag);
+        }
+        JsonNode sensed = details.path("external_dag_id");
+        // An ExternalTaskMarker has the same fields, and names a task that comes after it.
+        if (sensed.isTextual() && details.path("operator_class").asText().contains("Sensor")) {
+            List<String> ids = Stream.of("external_task_id", "external_task_ids")
+                    .flatMap(field -> airflowIds(details.path(field)))
+                    .toList();
+            declare(
+                    task,
+                    Kind.UPSTREAM,
+                    ids.isEmpty()
+                            ? Stream.of(keyOf(namespace, sensed.asText()))
+                            : ids.stream().map(id -> keyIn(sensed.asText(), id)));
+        }
+    }
+
+    private void readNextInDag(String subject, JsonNode details, String dag) {
+        JsonNode next = details.path("downstream_task_ids");
+        if (next.isArray() || next.isTextual()) {
+            declare(subject, Kind.NEXT_IN_DAG, airflowIds(next).map(id -> keyIn(dag, id)));
+        }
+    }
+
+    /** Airflow writes a list in a task's event as Python prints it: "['a', 'b']". */
+    private static Stream<String> airflowIds(JsonNode list) {
+        return list.isTextual()
+                ? AIRFLOW_ID.matcher(list.asText()).results().map(MatchResult::group)
+                : StreamSupport.stream(list.spliterator(), false).map(JsonNode::asText);
+    }
+
+    private void declare(String subject, Kind kind, Stream<String> values) {
+        Declaration declaration = Declaration.newBuilder()
+                .setSubject(subject)
+                .setKind(kind)
+                .setAtMillis(atMillis)
+                .addAllValues(
+                        kind == Kind.ENDED
+                                ? values.toList()
+                                : values.distinct().sorted().toList())
+                .build();
+        if (declaration.getSerializedSize() > DECLARATION_MAX_BYTES) {
+            throw new BadInputException("one list of tasks in the event takes over 2 MB with their namespace");
+        }
+        declarations.add(declaration);
+    }
+
+    private String keyIn(String dag, String id) {
+        return keyOf(namespace, dag + "." + id);
+    }
+
+    private String keyOf(JsonNode job, String where) {
+        return keyOf(text(job.path("namespace"), where + ".namespace"), text(job.path("name"), where + ".name"));
+    }
+
+    private String keyOf(String inNamespace, String name) {
+        namedCharacters += inNamespace.length() + name.length();
+        if (namedCharacters > NAMED_MAX_CHARACTERS) {
+            throw new BadInputException("the event names too many tasks: over 8 MB with their namespace");
+        }
+        return Names.masked(inNamespace, ' ') + "\t" + Names.masked(name, ' ');
+    }
+
+    private static String text(JsonNode value, String where) {
+        if (!value.isTextual() || value.asText().isEmpty() || value.asText().length() > NAME_MAX_CHARACTERS) {
+            throw new BadInputException(where + " must be a text of 1 to " + NAME_MAX_CHARACTERS + " characters");
+        }
+        return value.asText();
+    }
+
+    private static long millisOf(String time, long nowMillis) {
+        try {
+            Instant at = Instant.from(TIMES.parse(time));
+            if (at.isAfter(Instant.ofEpochMilli(nowMillis).plus(AHEAD_MAX))) {
+                throw new BadInputException("eventTime is over a day ahead of the controller's clock");
+            }
+            return at.isBefore(Instant.EPOCH) ? 0 : at.toEpochMilli();
+        } catch (DateTimeException e) {
+            throw new BadInputException("eventTime is not a time such as 2027-01-05T22:00:00Z", e);
+        }
+    }
+}
