@@ -1,12 +1,14 @@
 package io.foreflow.eventlogs;
 
 import io.foreflow.common.settings.Size;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Says from tasks' waits how much there is for Foreflow to gain. A log shows no disk, so its figures are upper limits. */
@@ -30,8 +32,8 @@ final class Estimate {
         SERVED_OTHERWISE
     }
 
-    /** A stage that has ended, with its application's name. */
-    record Named(String application, Stage stage, ShuffleSetup setup) {
+    /** A stage that has ended, with its application's name and id. */
+    record Named(String application, String id, Stage stage, ShuffleSetup setup) {
         Optional<String> otherService() {
             return stage.allReadBytes() > 0 || stage.metric(Metric.FETCH_WAIT_MILLIS) > 0
                     ? setup.otherServiceOf(stage)
@@ -91,6 +93,23 @@ final class Estimate {
         }
     }
 
+    /**
+     * One application. The shares are of its tasks' time.
+     *
+     * @param seconds for how long any of its stages ran
+     * @param savedMaxSeconds what it would lose of that if each stage shrank by its tasks' waits for small, slow blocks
+     */
+    record Job(
+            String id,
+            String name,
+            double seconds,
+            double savedMaxSeconds,
+            double smallBlocksShare,
+            double otherBlocksShare,
+            double untimedShare) {}
+
+    private static final String JOB_ROW = "%8s %8s %6s %6s %6s  %s";
+
     private final List<Named> stages;
     private final boolean lacksMost;
     private final double runS;
@@ -105,7 +124,18 @@ final class Estimate {
     /** The last one is the answer. */
     List<String> lines() {
         double small = shareOf(Blocks.SMALL_AND_SLOW);
-        List<String> lines = new ArrayList<>(List.of(
+        List<String> lines = new ArrayList<>();
+        lines.add(String.format(JOB_ROW, "ran", "to gain", "small", "other", "idle", "job"));
+        jobs().forEach(job -> lines.add(String.format(
+                JOB_ROW,
+                span(job.seconds),
+                span(job.savedMaxSeconds),
+                percent(job.smallBlocksShare),
+                percent(job.otherBlocksShare),
+                percent(job.untimedShare),
+                job.name + " (" + job.id + ")")));
+        lines.add("");
+        lines.addAll(List.of(
                 String.format(
                         Locale.ROOT,
                         "%,d stage(s) read %s of input and %s of shuffles. Of their tasks' %,.0f s:",
@@ -143,7 +173,53 @@ final class Estimate {
         return lines;
     }
 
-    private String answer() {
+    /** Those with the most to save come first. */
+    List<Job> jobs() {
+        return stages.stream().collect(Collectors.groupingBy(Named::id)).values().stream()
+                .map(own -> new Estimate(own, false).asJob())
+                .sorted(Comparator.comparingDouble(Job::savedMaxSeconds)
+                        .thenComparingDouble(Job::seconds)
+                        .reversed()
+                        .thenComparing(Job::id))
+                .toList();
+    }
+
+    private Job asJob() {
+        double seconds = 0;
+        double savedSeconds = 0;
+        long reachedMillis = 0;
+        for (Named named : stages.stream()
+                .filter(each -> each.stage.submitMillis > 0)
+                .sorted(Comparator.comparingLong(each -> each.stage.submitMillis))
+                .toList()) {
+            // Stages that run side by side count once.
+            double addedS =
+                    Math.max(0, named.stage.endMillis() - Math.max(reachedMillis, named.stage.submitMillis)) / 1e3;
+            reachedMillis = Math.max(reachedMillis, named.stage.endMillis());
+            seconds += addedS;
+            if (named.blocks() == Blocks.SMALL_AND_SLOW) {
+                savedSeconds += Math.max(0, named.stage.endMillis() - named.stage.submitMillis)
+                        / 1e3
+                        * Math.min(1, named.blocksWaitS() / named.seconds(Metric.RUN_MILLIS));
+            }
+        }
+        double small = shareOf(Blocks.SMALL_AND_SLOW);
+        return new Job(
+                stages.get(0).id.strip(),
+                stages.get(0).application,
+                seconds,
+                Math.min(seconds, savedSeconds),
+                small,
+                sum(Named::blocksWaitS) / runS - small,
+                untimedShare());
+    }
+
+    private static String span(double seconds) {
+        Duration span = Duration.ofSeconds(Math.round(seconds));
+        return String.format(Locale.ROOT, "%d:%02d:%02d", span.toHours(), span.toMinutesPart(), span.toSecondsPart());
+    }
+
+    String answer() {
         double small = shareOf(Blocks.SMALL_AND_SLOW);
         double quick = shareOf(Blocks.SMALL_AND_QUICK);
         double otherwise = shareOf(Blocks.SERVED_OTHERWISE);

@@ -1,23 +1,33 @@
 package io.foreflow.eventlogs;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.Json;
 import io.foreflow.common.model.Names;
 import io.foreflow.eventlogs.Estimate.Named;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code foreflow estimate}. */
 @Command(name = "estimate", description = "Say from Spark's event logs whether Foreflow is worth a trial.")
 public final class EstimateCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "LOGS", description = "An event log, a directory of them, or the history server's zip.")
-    private Path logs;
+    @Parameters(
+            paramLabel = "LOGS",
+            description =
+                    "An event log or a directory of them, here or at hdfs://NAMENODE/PATH, or the history server's address or zip.")
+    private String logs;
+
+    @Option(names = "--json", description = "Print JSON, for scripts.")
+    private boolean json;
 
     @Mixin
     private Window window = new Window();
@@ -26,14 +36,15 @@ public final class EstimateCommand implements Callable<Integer> {
     private CommandSpec command;
 
     @Override
-    public Integer call() {
-        SparkHistory history = SparkHistory.read(logs, true);
+    public Integer call() throws JsonProcessingException {
+        SparkHistory history =
+                LogServer.isAddress(logs) ? RemoteLogs.read(logs, window) : SparkHistory.read(Path.of(logs), true);
         List<String> warnings = new ArrayList<>(history.warnings());
         List<Named> all = history.applications().stream()
                 .flatMap(application -> application
                         .submittedStages()
                         .filter(window::holds)
-                        .map(stage -> new Named(application.name(), stage, application.shuffleSetup)))
+                        .map(stage -> new Named(application.name(), application.id(), stage, application.shuffleSetup)))
                 .toList();
         List<Named> timed = all.stream()
                 .filter(named -> named.seconds(Metric.RUN_MILLIS) > 0)
@@ -64,13 +75,15 @@ public final class EstimateCommand implements Callable<Integer> {
             throw new BadInputException(
                     logs + ": no task has run" + (window.isNarrowed() ? " between --from and --until" : ""));
         }
+        Estimate estimate = new Estimate(
+                timed,
+                2 * timed.size() <= all.size()
+                        || history.refusedLogs() > history.applications().size());
         // Jobs choose their names, which must not steer the terminal.
-        new Estimate(
-                        timed,
-                        2 * timed.size() <= all.size()
-                                || history.refusedLogs()
-                                        > history.applications().size())
-                .lines()
+        (json
+                        ? List.of(Json.MAPPER.writeValueAsString(
+                                Map.of("answer", estimate.answer(), "jobs", estimate.jobs())))
+                        : estimate.lines())
                 .forEach(line -> command.commandLine().getOut().println(Names.masked(line, ' ')));
         return 0;
     }

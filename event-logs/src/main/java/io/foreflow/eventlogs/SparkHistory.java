@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +30,8 @@ public record SparkHistory(
         List<SparkApplication> unfinished,
         int refusedLogs,
         List<String> warnings) {
+    private static final String LEFT_OUT = ". It is left out.";
+
     /** The source is one log, one rolling log's directory, or a directory or zip archive of either kind. */
     public static SparkHistory read(Path source, Window window) {
         return read(source, window.isNarrowed());
@@ -38,10 +41,10 @@ public record SparkHistory(
     static SparkHistory read(Path source, boolean takesParts) {
         try {
             if (!Files.isRegularFile(source) || !Codec.isZip(source)) {
-                return readLogs(source, takesParts);
+                return readLogs(source, LogFiles.at(source), takesParts);
             }
             try (FileSystem archive = FileSystems.newFileSystem(source)) {
-                return readLogs(archive.getPath("/"), takesParts);
+                return readLogs(archive.getPath("/"), LogFiles.at(archive.getPath("/")), takesParts);
             } catch (BadInputException refusal) {
                 throw new BadInputException(source + ": " + refusal.getMessage(), refusal);
             }
@@ -51,9 +54,37 @@ public record SparkHistory(
         }
     }
 
-    private static SparkHistory readLogs(Path source, boolean takesParts) {
+    /** One log or one archive of them, as far as it goes. */
+    static SparkHistory read(LogFiles log) {
+        return log.pieces().size() == 1 && Files.isRegularFile(log.first()) && Codec.isZip(log.first())
+                ? read(log.first(), true)
+                : readLogs(log.first(), List.of(log), true);
+    }
+
+    /** Of histories that were read as far as they go. Each message is reworded. */
+    static SparkHistory joining(List<SparkHistory> parts, UnaryOperator<String> reworded) {
+        List<String> warnings = new ArrayList<>();
+        parts.forEach(part -> warnings.addAll(part.warnings));
+        List<SparkApplication> applications = List.copyOf(distinct(
+                parts.stream().flatMap(part -> part.applications.stream()).toList(), warnings));
+        warnings.replaceAll(reworded);
+        if (applications.isEmpty()) {
+            throw new BadInputException(warnings.get(0).replace(LEFT_OUT, ""));
+        }
+        return new SparkHistory(
+                applications,
+                List.of(),
+                parts.stream().mapToInt(part -> part.refusedLogs).sum(),
+                warnings);
+    }
+
+    static SparkHistory refused(BadInputException refusal) {
+        return new SparkHistory(List.of(), List.of(), 1, List.of(refusal.getMessage() + LEFT_OUT));
+    }
+
+    private static SparkHistory readLogs(Path source, List<LogFiles> logs, boolean takesParts) {
         List<String> refusals = Collections.synchronizedList(new ArrayList<>());
-        List<SparkApplication> readable = LogFiles.at(source).parallelStream()
+        List<SparkApplication> readable = logs.parallelStream()
                 .flatMap(files -> {
                     try {
                         return Stream.of(new SparkApplication(files));
@@ -68,7 +99,7 @@ public record SparkHistory(
             throw new BadInputException(refusals.isEmpty() ? source + ": holds no file" : refusals.get(0));
         }
         List<String> warnings = new ArrayList<>();
-        refusals.forEach(refusal -> warnings.add(refusal + ". It is left out."));
+        refusals.forEach(refusal -> warnings.add(refusal + LEFT_OUT));
         List<SparkApplication> leftOut = new ArrayList<>();
         return new SparkHistory(
                 usable(distinct(readable, warnings), takesParts, leftOut, warnings),

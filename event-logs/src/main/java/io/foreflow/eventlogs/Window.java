@@ -31,6 +31,12 @@ public final class Window {
         return !start.isBefore(from) && start.isBefore(until);
     }
 
+    /** Whether a log that was written between those times may have a stage in the window. */
+    boolean mayHold(long firstMillis, long lastMillis) {
+        return !Instant.ofEpochMilli(lastMillis).isBefore(from)
+                && Instant.ofEpochMilli(firstMillis).isBefore(until);
+    }
+
     /** For a task whose stage is unknown: whether any of its run lies in the window. */
     boolean overlaps(Stage.Task task) {
         Instant end = Instant.ofEpochMilli(task.endMillis());

@@ -263,6 +263,17 @@ class EstimateTest {
         assertThat(estimate(logs).contains("Spark " + version)).isEqualTo(warns);
     }
 
+    @Test
+    void givesEachJobALineWithWhatItCouldGain(@TempDir Path logs) throws IOException {
+        Files.writeString(logs.resolve("app-2"), "{\"Event\":\"SparkListenerApplicationStart\",\"App Name\":\"idle\"}");
+        events.set(0, "{\"Event\":\"SparkListenerApplicationStart\",\"App Name\":\"etl\",\"App ID\":\"app-1\"}");
+        stage("q", 100_000, 60, 40, 0);
+        events.add(events.size() - 1, WAITING_TASK.formatted(1, "Success"));
+
+        assertThat(estimate(logs)).containsPattern("0:01:40 +0:01:00 +60% +0% +0% +etl \\(app-1\\)\n\n");
+        assertThat(estimate(logs, "--json")).contains("\"saved_max_seconds\":60.0");
+    }
+
     private void set(Map<String, String> settings) throws IOException {
         events.add(Json.MAPPER.writeValueAsString(
                 Map.of("Event", "SparkListenerEnvironmentUpdate", "Spark Properties", settings)));

@@ -1,0 +1,133 @@
+package io.foreflow.eventlogs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** Against a stand-in, for what real servers seldom do. {@code RemovalIT} has real ones. */
+class RemoteLogsTest {
+    private static final long NEW_MILLIS = 1_800_000_000_000L;
+
+    private final Map<String, String> pages = new ConcurrentHashMap<>();
+    private final List<Map<String, Object>> listed = new ArrayList<>();
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final String host = "127.0.0.1:" + server.getAddress().getPort();
+
+    RemoteLogsTest() throws IOException {}
+
+    @BeforeEach
+    void start() {
+        server.createContext("/", exchange -> {
+            String page = pages.get(exchange.getRequestURI().getPath());
+            exchange.sendResponseHeaders(page == null ? 404 : 200, 0);
+            exchange.getResponseBody().write(String.valueOf(page).getBytes(UTF_8));
+            exchange.close();
+        });
+        server.start();
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void oneLogThatBreaksOffOrHasGoneIsNamedByItsAddressAndTheOthersCount() throws IOException {
+        file("a b+c%20#?", 0, NEW_MILLIS);
+        file("short", 1000, NEW_MILLIS);
+        file("gone", 0, NEW_MILLIS);
+        pages.remove("/webhdfs/v1/logs/gone");
+
+        SparkHistory history = RemoteLogs.read("webhdfs://" + host + "/logs/", new Window());
+
+        assertThat(history.applications()).extracting(SparkApplication::name).containsExactly("a b+c%20#?");
+        assertThat(history.refusedLogs()).isEqualTo(2);
+        assertThat(history.warnings())
+                .contains(
+                        "webhdfs://" + host + "/logs/short: the download broke off. It is left out.",
+                        "webhdfs://" + host + "/logs/gone: " + host + " answers 404. It is left out.");
+    }
+
+    @Test
+    void aLogThatWasClosedBeforeTheWindowIsNotRead() throws IOException {
+        file("old", 0, 1000);
+        file("server.inprogress", 0, 1000);
+        file("new", 0, NEW_MILLIS);
+        Window window = CommandLine.populateCommand(new Window(), "--from", "2027-01-01");
+
+        assertThat(RemoteLogs.read("webhdfs://" + host + "/logs", window).applications())
+                .extracting(SparkApplication::name)
+                .containsExactly("new", "server.inprogress");
+    }
+
+    @Test
+    void aNameThatLeadsOutOfTheDirectoryIsRefused() throws IOException {
+        file("../../elsewhere", 0, NEW_MILLIS);
+
+        assertThatThrownBy(() -> RemoteLogs.read("webhdfs://" + host + "/logs", new Window()))
+                .hasMessageContaining("is no name of a log");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "http://HOST/",
+        "http://HOST/?page=2",
+        "http://HOST/api/v1/applications",
+        "http://HOST/history/app-1/1/jobs/"
+    })
+    void anyAddressThatABrowserShowsLeadsToTheHistoryServersLogs(String address) {
+        pages.put("/api/v1/applications", "[{\"id\": \"app-1\", \"attempts\": [{}]}]");
+        pages.put("/api/v1/applications/app-1/logs", logOf("etl"));
+
+        assertThat(RemoteLogs.read(address.replace("HOST", host), new Window()).applications())
+                .extracting(SparkApplication::name)
+                .containsExactly("etl");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "hdfs:///logs, name the host",
+        "s3a://bucket/logs, 'only hdfs, webhdfs'",
+        "http://me:secret@HOST, with no user or password",
+        "http://HOST, gives no list of logs",
+        "webhdfs://HOST/nowhere, answers 404",
+        "webhdfs://127.0.0.1:1/logs, the active NameNode's web address"
+    })
+    void aBadAddressIsRefusedWithItsCause(String address, String cause) {
+        pages.put("/api/v1/applications", "<html>Sign in</html>");
+
+        assertThatThrownBy(() -> RemoteLogs.read(address.replace("HOST", host), new Window()))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining(cause)
+                .hasMessageNotContaining("secret");
+    }
+
+    private void file(String name, long listedBytes, long closedMillis) throws IOException {
+        listed.add(Map.of("pathSuffix", name, "type", "FILE", "length", listedBytes, "modificationTime", closedMillis));
+        pages.put(
+                "/webhdfs/v1/logs",
+                Json.MAPPER.writeValueAsString(Map.of("FileStatuses", Map.of("FileStatus", listed))));
+        pages.put("/webhdfs/v1/logs/" + name, logOf(name));
+    }
+
+    private static String logOf(String name) {
+        return "{\"Event\":\"SparkListenerApplicationStart\",\"App Name\":\"" + name + "\"}\n";
+    }
+}
