@@ -93,6 +93,15 @@ That rule grew to four cases, and still failed a job. It let sound disks fill to
 The margin is a tenth of a disk, which is what YARN keeps free anyway. In the job that had failed, two avoided disks of four now got 75 and 80 outputs to the others' 147 and 148, where they had got under 10, and the persisted data fitted.
 That is the price: on nearly empty hosts with few sound disks, avoidance ends sooner. On full ones it lasts longer. Beside a slow disk of three that is 55% full, the others take its files up to 80%, where they stopped at 75.
 
+The site's night begins with its disks 36% full, and fills them to about 65%. These are the parts of all new files that a slow disk of three gets when the hook's code fills such a host. Stock placement gives it 33%, and at a quarter of its speed it keeps up with the others at 11%.
+
+| The host fills to | 55% | 60% | 65% | 70% | 75% | 80% |
+|---|---|---|---|---|---|---|
+| The rule of four cases | 1% | 1% | 4% | 8% | 11% | 21% |
+| The margin | 1% | 5% | 10% | 14% | 16% | 21% |
+
+In one small night of each, on three hosts with disks of that proportion, the slow disk rose from 36% full to 50% and its siblings to 61 and 69%. Under the earlier rule it rose to 46%, and they to 77 and 70%. The machine was crowded, so their times say nothing.
+
 A disk gives up its own files only in the last 10 GB before a limit, where it was 50. There the emptier disks still get every file, and no rule can avoid that without letting the others pass the limit.
 
 A hung disk was at first never used for lack of space, even after the agent's death. With two of four disks so marked, a Spark job that stock ended filled the other two and failed. Now only a dead disk is left out, and only while the advice lasts.

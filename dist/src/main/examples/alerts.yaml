@@ -52,7 +52,8 @@ groups:
           description: That is half of Spark's timeout. A disk is stalled or overloaded, and the live page shows which.
 
       - alert: ForeflowDiskFault
-        expr: foreflow_agent_disk_fault == 1
+        # It stays for a minute, since a restarted agent needs a while to name the disk again.
+        expr: max_over_time(foreflow_agent_disk_fault[1m]) == 1
         labels: {severity: warning}
         annotations:
           summary: "The disk {{ $labels.path }} ({{ $labels.device }}) on {{ $labels.instance }} is {{ $labels.state }}."

@@ -4,7 +4,7 @@ import io.foreflow.wire.DiskVerdict;
 
 /** An agent's verdict on a disk, from the best to the worst. */
 public enum DiskState {
-    /** Linux has counted no request of this disk's, or its agent is of 0.3.1. */
+    /** It has done too little since its agent started, Linux does not count its requests, or its agent is of 0.3.1. */
     UNKNOWN,
     SOUND,
     SLOW,

@@ -39,6 +39,9 @@ final class DiskJudge {
 
     private int seekingSamples;
 
+    /** Until then it may have been slow since before the agent started, and is not called sound. */
+    private boolean hasVerdict;
+
     DiskJudge(DeviceCounts totals, long seekBytes, long nowNanos) {
         this.seekBytes = seekBytes;
         rate = new SlowRate(nowNanos);
@@ -70,6 +73,7 @@ final class DiskJudge {
             hasProbe = false;
             sampledNanos = nowNanos;
         }
+        hasVerdict |= state(nowNanos).isFault() || rate.usualRate() > 0 || (work.seemsSound() && !rate.isConfirming());
     }
 
     boolean wantsProbe(long nowNanos) {
@@ -96,8 +100,10 @@ final class DiskJudge {
             return DiskState.HUNG;
         } else if (rate.isFailing()) {
             return DiskState.DEAD;
+        } else if (work.isSlow(nowNanos) || rate.isSlow(nowNanos)) {
+            return DiskState.SLOW;
         }
-        return work.isSlow(nowNanos) || rate.isSlow(nowNanos) ? DiskState.SLOW : DiskState.SOUND;
+        return hasVerdict ? DiskState.SOUND : DiskState.UNKNOWN;
     }
 
     /** About what share of a sound disk's speed it has. */

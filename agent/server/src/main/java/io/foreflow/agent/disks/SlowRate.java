@@ -127,6 +127,11 @@ final class SlowRate {
         return failures >= FAILURES_MIN;
     }
 
+    /** Whether its latest probes were slow, though too few to name it. */
+    boolean isConfirming() {
+        return !isSlow && dissents > 0;
+    }
+
     boolean hasJustFailed() {
         return failures > 0;
     }
@@ -136,7 +141,7 @@ final class SlowRate {
         spoilt = failures = 0;
         probedNanos = nowNanos;
         boolean seemsSlow = bytesPerSecond < (isSlow ? RECOVERY_MARGIN : 1) * slowRate();
-        boolean isConfirming = !isSlow && dissents > 0;
+        boolean isConfirming = isConfirming();
         dissentNanos = dissents == 0 ? nowNanos : dissentNanos;
         dissents = seemsSlow == isSlow ? 0 : dissents + 1;
         if (isSlow

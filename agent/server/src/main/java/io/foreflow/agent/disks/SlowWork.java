@@ -101,6 +101,11 @@ final class SlowWork {
         return isSlow && nowNanos - samples.getLast().nanos < SAMPLE_LIFE_NANOS;
     }
 
+    /** Whether so many of its samples are sound that those to come cannot name it at once. */
+    boolean seemsSound() {
+        return samples.size() - countOver(SLOW_RATIO) > SAMPLES - SLOW_SAMPLES_MIN;
+    }
+
     /** The most that it can have of a sound disk's speed. */
     double speedShare() {
         return 1

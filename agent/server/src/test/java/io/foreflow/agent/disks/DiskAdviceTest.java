@@ -20,7 +20,6 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** From a host's counters to the files that its hooks read. Each of two disks has shuffles and tables. */
 class DiskAdviceTest {
@@ -74,7 +73,6 @@ class DiskAdviceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a new agent calls a working disk sound at once", withExceptions = AssertionError.class)
     void restartedAgentDoesNotCallASlowDiskSound() {
         sda.requestMillis *= 8;
         pass(15);
@@ -83,9 +81,19 @@ class DiskAdviceTest {
         DiskMonitor restarted = new DiskMonitor(
                 List.of(home.resolve("a/local")), List.of(), DiskCost.USUAL_SEEK_BYTES, timers, Runnable::run);
         restarted.start(directory -> List.of(sda));
-        pass(2);
 
-        assertThat(restarted.healthOfShuffles().get(0).state()).isNotEqualTo(DiskState.SOUND);
+        for (int second = 0; second < 15; second++) {
+            pass(1);
+            assertThat(restarted.healthOfShuffles().get(0).state()).isNotEqualTo(DiskState.SOUND);
+        }
+        assertThat(restarted.problem()).isPresent();
+    }
+
+    @Test
+    void workingDiskIsCalledSoundWithinSixSecondsOfTheAgentsStart() {
+        pass(6);
+
+        assertThat(monitor.healthOfShuffles().get(0).state()).isEqualTo(DiskState.SOUND);
     }
 
     @Test
