@@ -100,7 +100,7 @@ blocked. These needed a second look:
 
 ## The commands
 
-[The times](../docs/performance/commands.md) showed one fault. With 5,000 jobs a night on a loaded machine, `foreflow night` said that no leader
+[The times](earlier-figures/0.3/commands.md) showed one fault. With 5,000 jobs a night on a loaded machine, `foreflow night` said that no leader
 answered. The leader works out two routines for that report, which takes about a second when it is idle, and every client gave up after 3 s.
 A longer limit alone would have made each command wait that long for a paused follower, because replies were read in the order of the addresses. So 04a9b7c1 takes
 replies as they come, and waits 30 s for them.

@@ -37,7 +37,7 @@ The simulated night delivered 62.3 GB in every run. A simulation reads no byte, 
     ./foreflow bench datapath --each 2s --repeat 1
     ./foreflow bench storm --repeat 5 --out out/storm
 
-These ran on a second machine of that size, whose host was much busier. [The data path's page](../docs/performance/datapath.md) describes the loads, all of cached files.
+These ran on a second machine of that size, whose host was much busier. [The data path's page](earlier-figures/0.3/datapath.md) describes the loads, all of cached files.
 
 | | f8a86fc8 | 06b4b48c |
 |---|---|---|

@@ -10,7 +10,7 @@ Three runs of each on an idle machine. The first and last rows were run alternat
 | First | 0.91 to 0.92 | 4.2 to 5.1 | 39,000 to 45,000 | 117 to 129 |
 | Pooled buffers, and writing while the bytes are in the cache | 0.64 to 0.92 | 3.7 to 5.1 | 47,000 to 49,000 | 121 to 137 |
 | And no optimising compiler, and 128 small reads a disk | 1.09 to 1.25 | 0.8 to 1.0 | 52,000 to 59,000 | 89 to 95 |
-| And reads of a whole chunk | see [the figures](../docs/performance/datapath.md) | | | |
+| And reads of a whole chunk | see [the figures](earlier-figures/0.3/datapath.md) | | | |
 
 - **Buffers.** Netty's adaptive allocator made and zeroed a fresh buffer for each large read, 3 to 7% of the profile. Pooling
   removed most of that from the profile, and could not be seen in the throughput.

@@ -54,7 +54,7 @@ With those two rows, `waves-c` went from 376 to 387 s and `early-reducers` from 
 | After, with completions reported at once | 314 | 71.0 | 86.9 |
 | After, with shrinking demand reported at once | 313 | 71.5 | 89.0 |
 
-So rate caps did earn 9% on one night, where [six others](../docs/performance/parts.md) had shown at most 3%. They went all the same: a hook cannot cap a connection, so that gain was never a real host's.
+So rate caps did earn 9% on one night, where [six others](earlier-figures/0.3/parts.md) had shown at most 3%. They went all the same: a hook cannot cap a connection, so that gain was never a real host's.
 Reporting once a second costs up to 2%.
 
 ## Letting news gather

@@ -13,7 +13,7 @@ The first two need a master and six workers each, since with five or fewer every
 After the changes below, one more: **does the finished build meet its targets on every work**, in three runs in turn with direct Spark and the proxy? That is three hours of one such rig.
 Four rigs, each with its own works, take the same machine time and end within the hour.
 
-[The manual](../docs/performance/real-kernel.md) has the answer to the last. Figures below are seconds, and are single runs unless several are given.
+[The manual](earlier-figures/0.3/real-kernel.md) has the answer to the last. Figures below are seconds, and are single runs unless several are given.
 
 ## The hook is not slower than the proxy
 

@@ -4,7 +4,7 @@
 A request could only be held whole, so the scheduler needed [bundles](hadoop.md), whose waits no gate counted.
 
 Figures are from [two rigs](../experiments/hadoop-hook/README.md), on one spindle of a 32-core machine that other work kept at loads of 50 to 250. Times are rough, and seeks say more.
-[The manual](../docs/performance/hadoop.md#on-a-real-kernel) has the final race.
+[The manual](earlier-figures/0.3/hadoop.md#on-a-real-kernel) has the final race.
 
 ## What to hold
 

@@ -3,7 +3,7 @@
 On separate machines, the earlier agent lost to plain Spark with `read_ahead_kb=1024`: 84 s against 56 s for a reduce stage of
 100 kB blocks, where the disks allowed 13 s. The lab had hidden that, because its disks' caches do what they are told and its
 reducers fetch every block. So [a benchmark on a real kernel](../lab/real-kernel/README.md) was built first, and everything
-below was tuned against it. [The manual](../docs/performance/real-kernel.md) describes the rig and has the final table.
+below was tuned against it. [The manual](earlier-figures/0.3/real-kernel.md) describes the rig and has the final table.
 
 The figures here are single runs in seconds, each from the build of its moment. Runs of one build differ by a tenth, and the
 skewed join's by a third, so only large differences mean anything. Several steps changed more than one thing.

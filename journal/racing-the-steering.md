@@ -38,3 +38,22 @@ The NameNode's parts take about 15 s from that stage, probably because the slow 
 
 Both races came before [the benchmark stopped showing agents faster disks](where-the-site-night-goes.md#with-steering) while it warmed up, so sound disks may have been avoided in them.
 Tasks' files, volumes, reads and hosts have not been raced one by one.
+
+## Against tuned Spark
+
+Seed 61, at 1c5f3ec0, in turn. Every answer was right, and no run had a fault. During the first `slow-disk` pair the machine waited 293 s for its host's processors, against 3 to 27 in the others.
+
+| | Spark alone | Foreflow | Gain, by the medians |
+|---|---|---|---|
+| **`healthy`**: makespan | 154.9, 167.4, 158.8 | 132.5, 135.6, 140.9 | **1.17** |
+| Mean job | 39.1, 40.2, 41.7 | 32.0, 33.5, 34.7 | 1.20 |
+| Tiny jobs | 5.4, 5.9, 5.6 | 5.5, 5.6, 5.7 | 1.00 |
+| A fetch, at the 99th percentile | 3.6, 4.7, 3.8 | 1.0, 1.3, 1.1 | 3.5 |
+| **`slow-disk`**: makespan | 216.9, 199.8, 196.1 | 147.9, 137.6, 178.9 | **1.35** |
+| Mean job | 48.7, 51.6, 45.1 | 35.6, 33.5, 39.5 | 1.37 |
+| Tiny jobs | 5.3, 6.4, 8.5 | 7.4, 5.9, 5.1 | 1.08 |
+| A fetch, at the 99th percentile | 5.4, 5.7, 5.6 | 1.5, 1.2, 1.4 | 4.0 |
+| The slowest fetch | 51, 56, 49 | 8.6, 5.7, 65.8 | |
+
+These gains are no larger than those of 0.3.1 on seed 47, 1.23 and 1.34. The two builds were not raced on one seed. With a slow disk the median is 9% over Foreflow's healthy night.
+A gain of 1.6 needs 125 s, which is under that healthy night, so steering alone cannot reach it.

@@ -11,7 +11,7 @@ not half. Its first ten storms took over 100 ms at the median, and up to 730.
 
 ## MicroRaft, kept
 
-Head-to-head figures are in [docs/performance/replication.md](../docs/performance/replication.md). An earlier comparison on a
+Head-to-head figures are in [docs/performance/replication.md](earlier-figures/0.3/replication.md). An earlier comparison on a
 quieter machine was closer: 12 at once took 15 / 29 and 15 / 26 against Ratis's 20 / 34, and the spread storm 1.2 / 2.7 and
 1.6 / 6.0 against 5.8 / 11. So Ratis is within reach when warm and undisturbed. It falls apart when cold or short of CPU,
 which is when storms and failovers come.

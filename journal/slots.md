@@ -100,7 +100,7 @@ The mean job on the warehouse nights is 17% longer than with no history, where w
 
 `scenarios/sim-harrow.yaml` is varied in the same way. These figures are of commit b07fd215, whose simulator read ahead sooner than a real agent
 can, and had no limit on holds. Three fourth nights share one history. Because each night [takes long to
-simulate](../docs/performance/simulator.md#speed), the three earlier ones ran side by side, each with no history of its own, and at commit b54f342a.
+simulate](earlier-figures/0.3/simulator.md#speed), the three earlier ones ran side by side, each with no history of its own, and at commit b54f342a.
 
 | Night | No history | After three nights | Mean job, without and with | The forecast's worst error from half way |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Hive on Tez
 
 **Problem.** Tez uses MapReduce's ShuffleHandler and index format, but the agent matched none of its fetches to a file: its outputs have other names, and its requests a `dag`.
-The hook needed no change. Figures are from [one rig](../experiments/tez/README.md) of three hosts, on 32 cores at loads of 50 to 220 unless they are called idle. [The manual](../docs/performance/hadoop.md#hive-on-tez) has the final race.
+The hook needed no change. Figures are from [one rig](../experiments/tez/README.md) of three hosts, on 32 cores at loads of 50 to 220 unless they are called idle. [The manual](earlier-figures/0.3/hadoop.md#hive-on-tez) has the final race.
 
 ## What the source of 0.10.5 settled
 

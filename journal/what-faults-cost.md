@@ -48,6 +48,6 @@ The first run of [the script](../experiments/upgrade-under-load/README.md) stopp
 
 ## The release on the same rig
 
-There was time for [the SQL job and the cached one](../docs/performance/real-kernel.md#results), on spindles. On that query the hook gains only 5% over 0.2.0's proxy, which is within the runs' spread. The first agent is nearly three times as slow as tuned Spark.
+There was time for [the SQL job and the cached one](earlier-figures/0.3/real-kernel.md#results), on spindles. On that query the hook gains only 5% over 0.2.0's proxy, which is within the runs' spread. The first agent is nearly three times as slow as tuned Spark.
 
 The agents reckoned to have saved 98 to 102 s of that query, which tuned Spark runs in about 20 s more than they do. Their hosts had Linux's default read-ahead, with which plain Spark is far slower, and no run observed at that setting. So this neither confirms the estimate nor refutes it.

@@ -1,4 +1,4 @@
-# The warehouse night of lab/real-kernel, seed 1. docs/performance/simulator.md says where each figure comes from.
+# The warehouse night of lab/real-kernel, seed 1. journal/earlier-figures/0.3/simulator.md says where each figure comes from.
 # lab/simulator/night_scenario.py prints the jobs.
 name: sim-warehouse
 cluster:

@@ -20,3 +20,15 @@ are in the manual.
 | [The proxy](proxy.md) | Crowds of readers, and restarts under the supervisor |
 | [The proxy under faults](proxy-faults.md), [its steering](proxy-steering.md) | Release 0.2.0 under 1,143 faults, and on Linux routers |
 | [The first hook](first-hook.md) | Single shuffles and queries on separate machines, at commit f785f10f |
+
+## Figures of releases 0.2.0 to 0.3.1
+
+These pages were in the manual of 0.3.1. All precede [the present host scheduler](../one-reader.md) and steering around disks.
+
+| Page | What it measured |
+|---|---|
+| [Single jobs](0.3/real-kernel.md), [Hadoop](0.3/hadoop.md), [no jar](0.3/no-jar.md) | Shuffles and queries on real kernels |
+| [Spark](0.3/spark.md), [replay](0.3/replay.md), [steering](0.3/steering.md) | The demos, prediction, TPC-H, and paths on Linux routers |
+| [Makespan](0.3/makespan.md), [read-ahead](0.3/read-ahead.md), [parts](0.3/parts.md), [job rules](0.3/job-rules.md), [traces](0.3/traces.md) | Simulated nights |
+| [Data path](0.3/datapath.md), [idle nodes](0.3/rest.md), [commands](0.3/commands.md), [replication](0.3/replication.md) | Costs |
+| [Emulation](0.3/emulation.md), [simulator](0.3/simulator.md) | The lab's accuracy |

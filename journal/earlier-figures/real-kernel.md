@@ -1,6 +1,6 @@
 # The proxy on separate machines
 
-These figures are of release 0.2.0's proxy. Their rival had only 8 threads in its shuffle service, so **they overstate the gain**. [The manual](../../docs/performance/real-kernel.md) has today's.
+These figures are of release 0.2.0's proxy. Their rival had only 8 threads in its shuffle service, so **they overstate the gain**. [The manual](0.3/real-kernel.md) has today's.
 
 ## The rig
 

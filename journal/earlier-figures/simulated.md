@@ -171,7 +171,7 @@ geometric means, and every byte was delivered.
 | | Makespan | Mean job | Fetch timeouts | Longest wait |
 |---|---|---|---|---|
 | `local` | 1,003 s | 98.2 s | 0 | 1,461 s |
-| `local` with [no limit on holds](../../docs/performance/makespan.md), at commit b07fd215 | 913 s | 87.2 s | 658 | 135 s |
+| `local` with [no limit on holds](0.3/makespan.md), at commit b07fd215 | 913 s | 87.2 s | 658 | 135 s |
 | `foreflow`, with no history | 789 s | 57.1 s | 0 | 110 s |
 | `foreflow`, after three nights | **709 s** | 66.8 s | 0 | 81 s |
 
@@ -185,7 +185,7 @@ When tonight's pipelines are rewired and renamed, the history is recognised as u
     experiments/foresight/harrow.sh out
 
 `scenarios/sim-harrow.yaml` is varied in the same way. These are single runs at commit c9cb9679, and three fourth nights share one history. Because each
-night [takes long to simulate](../../docs/performance/simulator.md#speed), the three earlier ones ran side by side, each with no history of its own.
+night [takes long to simulate](0.3/simulator.md#speed), the three earlier ones ran side by side, each with no history of its own.
 
 | Night | No history | After three nights | Mean job, without and with | The forecast's worst error from half way |
 |---|---|---|---|---|

@@ -147,4 +147,4 @@ retries. In one run on a shared machine the answers were right, no map ran again
 
 With 100,000 outputs of 10,000 partitions the adapter found them all in 8 s and held 105 MB. On a busy machine it labelled
 46,000 fetches a second when each had to read its index from the page cache, and 86,000 to 138,000 when the offsets were in
-memory. Sockets are not included: [datapath.md](../../docs/performance/datapath.md) has the whole agent.
+memory. Sockets are not included: [datapath.md](0.3/datapath.md) has the whole agent.

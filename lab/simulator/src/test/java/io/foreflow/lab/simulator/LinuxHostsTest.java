@@ -79,7 +79,7 @@ class LinuxHostsTest {
         assertThat(report.makespanS()).isGreaterThan(Math.max(20, report.boundS()));
     }
 
-    /** The real times are those of docs/performance/simulator.md. */
+    /** The real times are those of journal/earlier-figures/0.3/simulator.md. */
     @ParameterizedTest
     @CsvSource({"STOCK, 156", "FOREFLOW, 134"})
     void theWarehouseNightTakesAboutAsLongAsItReallyDid(Policy policy, double realSeconds) {

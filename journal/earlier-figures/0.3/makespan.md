@@ -1,7 +1,7 @@
 # Makespan and job time
 
 These are simulated nights, with the planner and the scheduler at their default settings. A cell with two figures gives
-the **makespan and then the mean job time**, in seconds. No schedule could end a night before its [bound](../lab/scenarios.md#the-bound). The same seed
+the **makespan and then the mean job time**, in seconds. No schedule could end a night before its [bound](../../../docs/lab/scenarios.md#the-bound). The same seed
 always gives the same result. Other pages have [runs on real processes](replay.md), and
 [nights of small or middling blocks](read-ahead.md), where Foreflow gains most.
 
@@ -10,7 +10,7 @@ than `stock`. `local-adaptive` also serves small shuffles first and gives slow f
 every size in advance. "Longest wait" is the longest that any fetch went without a byte.
 
 `local` runs in Foreflow's agent, which lets a fetch go after 100 s. Where its queues are that long, this overloads the disks, and a queue with
-no such limit does better. [Earlier runs](../../journal/earlier-figures/simulated.md) have that queue, and a night on 2,400 hosts.
+no such limit does better. [Earlier runs](../simulated.md) have that queue, and a night on 2,400 hosts.
 
 ## Eighteen nights
 
@@ -62,4 +62,4 @@ submitted later, or that wait for other jobs.
 - Links share perfectly, with strict priority and no loss.
 - A reducer takes bytes as fast as they come, and tasks are pinned to hosts.
 
-See also [the simulator](../lab/simulator.md).
+See also [the simulator](../../../docs/lab/simulator.md).

@@ -1,7 +1,7 @@
 # Real Spark in the lab
 
 These runs use Spark 4.3.0 on one AMD EPYC with 32 vCPUs and 128 GB. [Spark on separate machines](real-kernel.md) is measured
-elsewhere, and so is [Spark under faults](faults.md). All are of commit 94778937 or before, whose lab had proxies in place of hooks.
+elsewhere, and so is [Spark under faults](../../../docs/performance/faults.md). All are of commit 94778937 or before, whose lab had proxies in place of hooks.
 
 ## The demo
 

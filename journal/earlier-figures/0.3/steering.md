@@ -1,6 +1,6 @@
 # Steering on Linux routers
 
-These runs use ordinary TCP over [kernel routers](../lab/fabric.md#kernel-routers), with [marks](../steering.md) for paths and classes.
+These runs use ordinary TCP over [kernel routers](../../../docs/lab/fabric.md#kernel-routers), with [marks](../../../docs/steering.md) for paths and classes.
 They are of commit 76d896f3, and shared 32 virtual cores of an AMD EPYC with other work, at loads of 11 to 114. Every byte or answer was checked. The uplinks are slow, from 10 to
 78 Mbit/s after `scale`, and socket buffers are small to match, so the cost of reordering at real rates is not measured. No
 hardware switch was tested.
@@ -17,7 +17,7 @@ One sort on eight hosts, in three alternating rounds. The disks are fast, so the
 |---|---|---|---|---|
 | Weak | 94.6, 103.5, 93.7 | 27.6, 29.8, 30.2 | 3.2 times | About 18 |
 
-Hashing does so badly on weak links because a Spark connection keeps its spine. The job ends when the unluckiest one does. On healthy links, [an earlier release](../../journal/earlier-figures/proxy-steering.md) gained only 1.17 times.
+Hashing does so badly on weak links because a Spark connection keeps its spine. The job ends when the unluckiest one does. On healthy links, [an earlier release](../proxy-steering.md) gained only 1.17 times.
 
 ## Replayed nights
 

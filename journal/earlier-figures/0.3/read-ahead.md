@@ -1,9 +1,9 @@
 # What reading ahead gains
 
-This page compares [reading ahead](../internals/read-ahead.md) with two baselines. `local` limits each disk's streams and reads nothing
+This page compares [reading ahead](../../../docs/internals/read-ahead.md) with two baselines. `local` limits each disk's streams and reads nothing
 ahead. `local-readahead` adds a fixed read-ahead with the same memory, and predicts nothing. Times are in seconds, and a cell with
-two figures gives the makespan and then the mean job time. No schedule could end a night before its [bound](../lab/scenarios.md#the-bound).
-[The journal](../../journal/block-cache.md) says what each part gains by itself. Simulated figures are of commit ad1ca740.
+two figures gives the makespan and then the mean job time. No schedule could end a night before its [bound](../../../docs/lab/scenarios.md#the-bound).
+[The journal](../../block-cache.md) says what each part gains by itself. Simulated figures are of commit ad1ca740.
 
 ## Many waves of reducers
 
@@ -29,7 +29,7 @@ reads 32 MB at a time here, which was the best of 16, 32, 62 and 125 MB in an ea
 
 Little of the remaining time is spent seeking. Only a few jobs have slots at once, so their busiest disks set the pace.
 
-[Earlier runs](../../journal/earlier-figures/simulated.md) cover larger blocks, twelve disks a host and single jobs. One single job in twenty ended over 3% later than under the best baseline.
+[Earlier runs](../simulated.md) cover larger blocks, twelve disks a host and single jobs. One single job in twenty ended over 3% later than under the best baseline.
 
 ## Small blocks
 

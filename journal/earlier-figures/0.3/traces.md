@@ -1,14 +1,14 @@
 # The Facebook trace
 
 This is one hour of a Facebook cluster, from the [coflow-benchmark](https://github.com/coflow/coflow-benchmark) project: 526 shuffles
-and 37 TB among 150 ports. [The import](../lab/import.md#coflow-benchmark-traces) models it as that project's simulator, CoflowSim, does,
+and 37 TB among 150 ports. [The import](../../../docs/lab/import.md#coflow-benchmark-traces) models it as that project's simulator, CoflowSim, does,
 with one non-blocking switch at 125 MiB/s a port, no limit from disks, and every fetch open at once. Only the order of shuffles can
 gain anything here.
 
     ./foreflow import FB2010-1Hr-150-0.txt > fb.yaml
     ./foreflow simulate fb.yaml --policy stock,varys,foreflow
 
-The trace fixes every place and size, so there is one run of each [policy](../lab/simulator.md#policies), at commit 6be98e72. They take one to ten minutes
+The trace fixes every place and size, so there is one run of each [policy](../../../docs/lab/simulator.md#policies), at commit 6be98e72. They take one to ten minutes
 each on one core of a busy AMD EPYC. CoflowSim's figures were not measured by this project.
 
 | Policy | Mean shuffle time, s | Last finish, s | Longest wait, s | Fetches timed out | CoflowSim's mean | CoflowSim's last finish |

@@ -1,6 +1,6 @@
 # Priorities, deadlines and tenants
 
-These nights show what a [job rule](../nights.md#priorities-deadlines-and-tenants) does for one job, `big`, which is the largest
+These nights show what a [job rule](../../../docs/nights.md#priorities-deadlines-and-tenants) does for one job, `big`, which is the largest
 and so usually ends last. They are simulated on four hosts with two disks each. The
 scenarios and rules are those in `JobRulesTest`, each run with seeds 1 to 6 at commit ad1ca740:
 

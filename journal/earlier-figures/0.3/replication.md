@@ -2,7 +2,7 @@
 
 Three replicas, each a JVM on loopback with fsync on, sharing one disk. The machine was an AMD EPYC with 32 vCPUs and
 128 GB. The replicas shared 18 of them with at most one other run; other work kept the rest full, and used the same disk.
-The commands are in [experiments/raft-libraries](../../experiments/raft-libraries/README.md).
+The commands are in [experiments/raft-libraries](../../../experiments/raft-libraries/README.md).
 
 ## From append to commit
 
@@ -32,7 +32,7 @@ With all three JVMs on two cores (`taskset`, one run each), Foreflow's leader ke
 
 ## From a leader's loss to the next commit
 
-Ten losses each, with an `election_timeout` of 300 ms. [Whole failovers](storm.md#a-failover) are timed with the default of 200.
+Ten losses each, with an `election_timeout` of 300 ms. [Whole failovers](../../../docs/performance/storm.md#a-failover) are timed with the default of 200.
 
 | Command | Median, ms | Maximum, ms |
 |---|---|---|

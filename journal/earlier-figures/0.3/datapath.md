@@ -2,7 +2,7 @@
 
     ./foreflow bench datapath --each 3s --repeat 3
 
-This runs two of Spark 4.3's own shuffle servers and its client over loopback, with the files in memory. One server has [the hook](../hook.md). Its agent has
+This runs two of Spark 4.3's own shuffle servers and its client over loopback, with the files in memory. One server has [the hook](../../../docs/hook.md). Its agent has
 default settings and JVM options, no controller, and two cores. Block sizes vary from half to one and a half times the mean, and a warm-up of the
 same length checks every byte.
 
@@ -16,7 +16,7 @@ By the medians, the hooked server has at least 96% of the plain one's speed at e
 | 10 kB blocks on 32 connections, fetches/s | 202,000 (177,000 to 207,000) | 194,000 (180,000 to 207,000) | 0.60 |
 | One 10 kB fetch at a time, median in ms | 0.20 (0.20 to 0.22) | 0.20 (0.20 to 0.21) | 0.13 |
 
-The agent's peak resident memory was 118 to 178 MB. Since the files are cached, [the hook holds nothing](../internals/agent.md#when-everything-is-cached). A hold
+The agent's peak resident memory was 118 to 178 MB. Since the files are cached, [the hook holds nothing](../../../docs/internals/agent.md#when-everything-is-cached). A hold
 adds about 0.15 ms to a fetch.
 
 The proxy of release 0.2.0 carried 3.2 GB/s of large blocks and 1.6 GB/s of 100 kB ones, where direct gave 12.1 and 4.4, and took 0.61 ms for one small fetch against 0.26.

@@ -33,7 +33,7 @@ limit from processors, so it is most hopeful about nights of very small blocks.
 
 ## Against a real night
 
-`sim-warehouse` is [the warehouse night](night.md) on [whole hosts](../lab/scenarios.md#whole-hosts).
+`sim-warehouse` is [the warehouse night](../../../docs/performance/night.md) on [whole hosts](../../../docs/lab/scenarios.md#whole-hosts).
 
     ./foreflow simulate scenarios/sim-warehouse.yaml --policy stock,foreflow
 
@@ -48,8 +48,8 @@ Real figures are the medians of three runs of `night-2` on one machine, at commi
 | Written, GB | 35.8 | 35.1 | 36.0 | 35.5 |
 | A disk seeks for, s | 50 | 65 | 31 | 41 |
 
-It overstates seeking by a third, and its short reads were [counted on a real night](../../journal/whole-hosts.md). **Do not choose an order of applications by it:** it
-[underrates what shuffles lose](../../journal/delays-of-applications.md) when they crowd the page cache together.
+It overstates seeking by a third, and its short reads were [counted on a real night](../../whole-hosts.md). **Do not choose an order of applications by it:** it
+[underrates what shuffles lose](../../delays-of-applications.md) when they crowd the page cache together.
 
 | In the scenario | Source |
 |---|---|
@@ -61,4 +61,4 @@ It overstates seeking by a third, and its short reads were [counted on a real ni
 
 ## What the approximations change
 
-The simulator has [two approximations](../lab/simulator.md#how-it-works), a tolerance and zones. In [earlier runs](../../journal/earlier-figures/simulated.md#what-the-approximations-change) they moved makespans by up to 3%.
+The simulator has [two approximations](../../../docs/lab/simulator.md#how-it-works), a tolerance and zones. In [earlier runs](../simulated.md#what-the-approximations-change) they moved makespans by up to 3%.

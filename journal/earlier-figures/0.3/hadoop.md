@@ -2,7 +2,7 @@
 
 ## On a real kernel
 
-[One rig](../../experiments/hadoop-hook/README.md) fetches 1.2 GB of uneven, uncached blocks from the real ShuffleHandler on one [spindle](../../lab/spindle/README.md), 16 reducers at a time, and checks every byte.
+[One rig](../../../experiments/hadoop-hook/README.md) fetches 1.2 GB of uneven, uncached blocks from the real ShuffleHandler on one [spindle](../../../lab/spindle/README.md), 16 reducers at a time, and checks every byte.
 Reading them once takes 8 s. These are seconds, of three runs in turn, on 32 cores that other work kept at loads of 80 to 250.
 
 | Server | Blocks | Plain Hadoop | 0.2.0's proxy | Foreflow |
@@ -20,7 +20,7 @@ An agent that is starved of processor time can make a shuffle slower: at loads o
 
 ## Hive on Tez
 
-[Another rig](../../experiments/tez/README.md) runs a join and an aggregation in Hive 4.1.0, on three hosts with a spindle each and no controller. These are the query's seconds, in turn, with new tables for each turn. Every answer was right.
+[Another rig](../../../experiments/tez/README.md) runs a join and an aggregation in Hive 4.1.0, on three hosts with a spindle each and no controller. These are the query's seconds, in turn, with new tables for each turn. Every answer was right.
 
 | | Tez alone | Tez alone, tuned | With Foreflow | With Foreflow and no local reads |
 |---|---|---|---|---|
@@ -52,5 +52,5 @@ Foreflow is 3.5 times as fast as `stock`, which is Hadoop alone, and **gains not
 at each disk. With one disk a host, `local` already keeps every disk at its full rate. Two further runs of `foreflow`, side by side on the
 same machine, took 35.4 and 35.6 s.
 
-[Hadoop under faults](faults.md) is measured
+[Hadoop under faults](../../../docs/performance/faults.md) is measured
 separately. Hadoop has not been measured on separate machines.

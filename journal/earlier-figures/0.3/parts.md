@@ -14,12 +14,12 @@ gives the **makespan and then the mean job time**, in one run of seed 1 at commi
 `sim-240` has 240 hosts with spinning disks. Its two variants have slow NICs, and three uplinks at a quarter of their rate. `waves-c` has many
 waves of reducers and small blocks. The `fast-*` nights have flash disks, fast NICs and blocks of about a gigabyte, and one of them has three weak uplinks.
 
-Differences of up to about 4% are noise. [Earlier runs](../../journal/earlier-figures/simulated.md#what-each-part-earns) also cover 2,400 hosts, and the classes on links.
+Differences of up to about 4% are noise. [Earlier runs](../simulated.md#what-each-part-earns) also cover 2,400 hosts, and the classes on links.
 
 - **What assignments earn by themselves has not been measured.** Their switch also turns off the controller's advice on reading ahead: the
   widths and turns of gangs, and which stages are urgent. Together they earn little on an ordinary night of large blocks, such as `sim-240`, and
   nothing where NICs set the pace. They earn most where uplinks are weak.
-- **Paths earn nothing on a healthy fabric with many slow flows.** They earn some with [a few fast flows](../internals/planning.md#paths), and
+- **Paths earn nothing on a healthy fabric with many slow flows.** They earn some with [a few fast flows](../../../docs/internals/planning.md#paths), and
   more than halve a night with weak uplinks. The gain for fast flows on a healthy fabric is a simulated one. On Linux routers it could not be told from noise.
 
 ## Method
