@@ -76,3 +76,11 @@ device mapper, so LVM and multipath were tested only on copies of sysfs's layout
 - Probe on older kernels, in ranges that have no cached page. Compare the members of a striped volume with each other, since their loads are alike.
 - Keep each disk's usual rate across restarts.
 - A physical disk's inner tracks give half of its outer ones' rate. The lower quartile over several files should allow for that, but no physical disk has been tried.
+
+## Probes that the disk's buffer answers
+
+A disk whose only work is to reread one file of 32 MB is named late. A log of its probes showed why: they read that same file, and some find it in the disk's own buffer.
+At a true 37 MB/s, such probes gave 717 to 2,121 MB/s, or 87 and 174 where the buffer probably had a part. One fast probe ends a run of slow ones, and the next comes 5 s later.
+
+Discarding probes of over 300 MB/s, once a disk's usual rate is known, was tried. The test still failed in both runs: once that rate had not been learnt, and once a probe gave 174.
+Letting a run of slow probes outlast one fast one should mend it, but could raise false alarms, and has not been tried.
