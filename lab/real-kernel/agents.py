@@ -18,7 +18,9 @@ from namespaces import shell
 from programs import AS_SPARK, KIT, SPARK_USER, on_cores
 from spark import SERVICE_PORT
 
-STATUS_PORT = 7612
+CONTROL_PORT, PEER_PORT, STATUS_PORT = 7600, 7601, 7612
+# Each further controller has ports that are so much higher.
+PORT_STEP = 100
 # On the master, the controller has the other.
 NAME_NODE_AGENT_PORT = 7622
 ADVICE_PERIOD_S = 3
@@ -72,6 +74,8 @@ class Agents:
         self.advises_name_node = (run.work.is_night and run.contender.has_controller
                                   and can_advise_name_node(self.command))
         self.advice = []
+        controllers = run.conditions.controllers if run.conditions else 1
+        self.controller_numbers = range(controllers if run.contender.has_controller else 0)
         self.topology = self.describe_topology()
         self.is_steering = run.contender.has_controller and self.topology.get("marks", "none") != "none"
         (programs.home / "topology.yaml").write_text(json.dumps(self.topology))
@@ -108,7 +112,7 @@ class Agents:
         reporter = [self.command, "reporter"]
         for router in routers.names:
             settings = {"name": router, "namespace": router, "ports": fabric.ports()[router],
-                        "topology": "topology.yaml", "controllers": [f"{self.options.master}:7600"],
+                        "topology": "topology.yaml", "controllers": self.controllers(),
                         "tls": self.certify(router)}
             (home / f"{router}.yaml").write_text(json.dumps(settings))
             reporter += ["--config", home / f"{router}.yaml"]
@@ -146,10 +150,15 @@ class Agents:
         steers_tasks = self.run.settings("hook.").get("hook.tasks", "true")
         return [*self.hook_options(), f"-Dforeflow.hook.tasks={steers_tasks}"]
 
-    def controller(self, jobs):
-        replica = {"id": 0, "peers": [f"{self.options.master}:7601"], "directory": "tmp/controller"}
-        settings = {"listen": "0.0.0.0:7600", "replica": replica, "jobs": jobs} | nest(self.run.settings("controller."))
-        return self.programs.running("controller", AS_SPARK, self.configure("controller", "controller0", settings))
+    def controllers(self, port=CONTROL_PORT):
+        return [f"{self.options.master}:{port + PORT_STEP * number}" for number in self.controller_numbers]
+
+    def controller(self, number, jobs):
+        name, step = f"controller{number}", PORT_STEP * number
+        replica = {"id": number, "peers": self.controllers(PEER_PORT), "directory": f"tmp/{name}"}
+        settings = {"listen": f"0.0.0.0:{CONTROL_PORT + step}", "replica": replica, "jobs": jobs}
+        settings |= nest(self.run.settings("controller."))
+        return self.programs.running(name, AS_SPARK, self.configure("controller", name, settings, STATUS_PORT + step))
 
     def agent(self, meminfo):
         """The agent sees `meminfo` as /proc/meminfo, if that is given."""
@@ -157,7 +166,7 @@ class Agents:
         settings = {
             "host": host,
             "framework_conf": "spark/conf",
-            "controllers": [f"{self.options.master}:7600"] if self.run.contender.has_controller else [],
+            "controllers": self.controllers(),
             "state": "tmp/agent",
         } | nest(self.run.settings("agent."))
         if self.hook_options():
@@ -173,7 +182,7 @@ class Agents:
     def name_node_agent(self):
         """The master's, which has no disks, and passes the controller's advice on to the NameNode's hook."""
         host = len(self.options.workers)
-        settings = {"host": host, "controllers": [f"{self.options.master}:7600"], "state": "tmp/agent"}
+        settings = {"host": host, "controllers": self.controllers(), "state": "tmp/agent"}
         settings |= nest(self.run.settings("agent."))
         settings |= {"framework": {"disks": []}, "hook": str(self.hook_directory)}
         command = self.configure("agent", f"agent{host}", settings, NAME_NODE_AGENT_PORT)
@@ -209,8 +218,9 @@ class Agents:
     def configure(self, command, node, settings, port=STATUS_PORT):
         home = self.programs.home
         common = {"topology": "topology.yaml", "status": f"0.0.0.0:{port}", "tls": self.certify(node)}
-        (home / f"{command}.yaml").write_text(json.dumps(settings | common))
-        return [self.command, command, "--config", home / f"{command}.yaml"]
+        file = home / f"{node}-{command}.yaml"
+        file.write_text(json.dumps(settings | common))
+        return [self.command, command, "--config", file]
 
     @staticmethod
     def status(path, port=STATUS_PORT):

@@ -31,7 +31,8 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("races", nargs="+", metavar="WORK,.../CONTENDER,...", help="for example night-1/direct,foreflow,alone")
-    add("--conditions", metavar="FILE", help="the cluster and what befalls it: a file, or a name such as slow-disk")
+    add("--conditions", metavar="FILE", action="append", dest="files", default=[],
+        help="the cluster and what befalls it: a file, or a name such as slow-disk; several take turns")
     add("--hosts", type=int, help="with no conditions, make this many workers, and a master, on this machine")
     add("--master", help="or else the machine for the masters, the drivers and the controller")
     add("--workers", type=lambda names: names.split(","), help="and the other machines, with commas between")
@@ -45,6 +46,8 @@ def parse_options():
     add("--another-user", action="store_true", help="run the agents as another user than Spark's")
     add("--tables", type=Path, default=Path("/var/tmp/night"), help="where the master keeps nights' tables and answers")
     add("--scale", type=float, help="the tables' TPC-DS scale factor (default: 6 with conditions, or else 8)")
+    add("--more-partitions", type=float, default=1, metavar="TIMES", help="keeps reducers' sizes at a larger scale")
+    add("--tables-on-workers", action="store_true", help="for tables too large for the master; `direct` must run first")
     add("--shared", action="store_true", help="leave the machine's memory and settings alone; the times mean nothing")
     add("--check", action="store_true", help="only read the conditions, and print each work's events")
     add("--repeat", type=int, default=3, help="how often to go through the races (default: 3)")
@@ -53,10 +56,14 @@ def parse_options():
     add("--results", type=Path, default=Path("results.jsonl"), help="where the master appends each run's measurements")
     options = parser.parse_args()
     try:
-        options.conditions = options.conditions and conditions.load(conditions.find(options.conditions))
+        sites = [conditions.load(conditions.find(file)) for file in options.files]
+        # The cluster that they all have. Each run has its own for the events.
+        options.conditions = sites[0] if sites else None
         options.runs = [run for race in options.races for run in parse_race(race, site=bool(options.conditions))]
+        options.runs = [replace(run, work=replace(run.work, more_partitions=options.more_partitions))
+                        for run in options.runs]
         if options.conditions:
-            adopt_conditions(options)
+            adopt_conditions(options, sites)
         name_machines(options)
     except ValueError as error:
         parser.exit(2, f"{error}\n")
@@ -76,20 +83,23 @@ def parse_options():
     return options
 
 
-def adopt_conditions(options):
-    site = options.conditions
+def adopt_conditions(options, sites):
+    site = sites[0]
+    for other in sites:
+        if (other.hosts, other.network, other.replicas) != (site.hosts, site.network, site.replicas):
+            raise ValueError(f"{site.name} and {other.name} cannot take turns, since their clusters differ.")
     if options.hosts or options.spindles is not None:
         raise ValueError("The conditions give the hosts and their disks; leave out --hosts and --spindles.")
     if not (options.master or options.workers):
         options.hosts = len(site.hosts)
     elif len(options.workers or []) != len(site.hosts):
         raise ValueError(f"{site.name} has {len(site.hosts)} hosts; name as many with --workers.")
-    needs_hdfs = any(event.kind in conditions.BACKGROUND for event in site.events)
+    options.runs = [replace(run, conditions=each) for each in sites for run in options.runs]
     for run in options.runs:
         if run.work.mishap:
             raise ValueError(f"{run.name} has a mishap; with conditions, make that an event.")
-        if needs_hdfs and not run.work.is_night:
-            raise ValueError(f"{run.name} runs no HDFS, which the events of {site.name} need.")
+        if not run.work.is_night and any(event.kind in conditions.BACKGROUND for event in run.conditions.events):
+            raise ValueError(f"{run.name} runs no HDFS, which the events of {run.conditions.name} need.")
     hardware = {"replicas": site.replicas, "memory_mb": round(mean(host.memory_mb for host in site.hosts)),
                 "on_flash": all(disk.kind == "flash" for host in site.hosts for disk in host.disks)}
     options.runs = [replace(run, work=replace(run.work, **hardware)) for run in options.runs]
@@ -107,9 +117,8 @@ def name_machines(options):
 
 
 def print_events(options):
-    for name, work in {run.name: run.work for run in options.runs}.items():
-        events = options.conditions.draw_events(work.seed) if options.conditions else []
-        print(f"{name}: {'; '.join(map(str, events)) or 'no events'}")
+    lines = (f"{run.name}: {'; '.join(map(str, run.draw_events())) or 'no events'}" for run in options.runs)
+    print(*dict.fromkeys(lines), sep="\n")
 
 
 def play(options):

@@ -9,7 +9,8 @@ from yaml_file import REQUIRED, Mistake, number, whole
 
 SHIPPED = Path(__file__).resolve().parent / "conditions"
 # What kit.sh makes certificates for.
-HOSTS_MAX, RACKS_MAX, SPINES_MAX = 32, 16, 8
+HOSTS_MAX, RACKS_MAX, SPINES_MAX = 32, 16, 16
+CONTROLLERS_MAX = 3
 DAY_S = 86400
 ALL = "all"
 # The ranges that lab/spindle takes. Its rate is the file's mb_s.
@@ -62,7 +63,7 @@ class Event:
         shown = [f"{key} {values[key]}" for key in ("host", "disk", "rack", "spine") if values[key] is not None]
         shown += [f"{key} {values[key]:g}" for key in ("speed", "cores", "memory_mb", "mb_s") if values[key]]
         lasting = f" for {self.for_s:g} s" if self.for_s else ""
-        return f"{self.kind} at {self.at_s:g} s{lasting} ({', '.join(shown)})"
+        return f"{self.kind} at {self.at_s:g} s{lasting}" + (f" ({', '.join(shown)})" if shown else "")
 
 
 @dataclass(frozen=True)
@@ -72,6 +73,7 @@ class Conditions:
     network: Network
     hosts: tuple[Host, ...]
     events: tuple[Event, ...]
+    controllers: int = 1
 
     @property
     def racks(self):
@@ -90,6 +92,9 @@ class Conditions:
             if event.kind == "weak-uplink":
                 rack, spine = pick(event.rack, self.racks), pick(event.spine, self.network.spines)
                 drawn.append(replace(event, rack=rack, spine=spine))
+                continue
+            if event.kind == "killed-leader":
+                drawn.append(event)
                 continue
             hosts = range(len(self.hosts)) if event.host == ALL else [event.host]
             if event.host is None:
@@ -155,6 +160,7 @@ def read_event(value, cluster):
         "weak-uplink": lasting | uplink | speed,
         "neighbour": on_host | lasting | {"cores": whole(0, 64, 0), "memory_mb": whole(0, 999_999, 0)},
         "killed-executor": on_host,
+        "killed-leader": {},
         "crash": on_host | lasting,
     } | dict.fromkeys(BACKGROUND, on_host | lasting | {"mb_s": number(0.1, 3000)})
     if "kind" not in value.entries():
@@ -196,8 +202,11 @@ def load(path, within=()):
         base = load(base_path, (*within, path.resolve()))
     read = file.section(base=(yaml_file.Value.text, None), replicas=whole(1, HOSTS_MAX, base.replicas),
                         network=(read_network, base.network), hosts=(read_hosts, base.hosts),
+                        controllers=whole(1, CONTROLLERS_MAX, base.controllers),
                         events=(lambda events: events.items(may_be_empty=True), []))
-    cluster = Conditions(path.stem, read["replicas"], read["network"], read["hosts"], ())
+    cluster = Conditions(path.stem, read["replicas"], read["network"], read["hosts"], (), read["controllers"])
+    if cluster.controllers % 2 == 0:
+        given["controllers"].fail("there must be one controller or three")
     if cluster.replicas > len(cluster.hosts):
         (given.get("replicas") or given["hosts"]).fail(
             f"{cluster.replicas} replicas need as many hosts, and there are {len(cluster.hosts)}")

@@ -85,9 +85,10 @@ class Hdfs:
         if not self.programs.has_logged("datanode", "Started plug-in"):
             raise SystemExit(f"The DataNode would not read ahead. See {self.programs.home}/datanode.log.")
 
-    def upload(self, tables, to, replicas):
+    def upload(self, tables, to, replicas, share, shares):
         nodes = [f"{worker}:{DATA_PORT}{rack}" for worker, rack in self.racks.items()]
-        self.programs.finish("upload", self.java("upload", [f"{NIGHT}.Upload", tables, to, replicas, *nodes]))
+        upload = [f"{NIGHT}.Upload", tables, to, replicas, share, shares, *nodes]
+        self.programs.finish("upload", self.java("upload", upload))
 
     def remove(self, directory):
         self.tool("rm", "org.apache.hadoop.fs.FsShell", "-rm", "-r", "-f", directory)

@@ -8,13 +8,15 @@ from dataclasses import asdict
 
 import report
 from agents import Agents
+from controllers import Controllers
+from events import Timeline
 from hdfs import Hdfs
 from history import Listing
 from meeting import Chair
 from night import Night
-from night_data import NightData
+from night_data import AnswersOfFirstRun, NightData
 from processor_time import ProcessorTime
-from programs import CORES, Programs, await_true, kill_group
+from programs import CORES, Programs
 from routers import Routers, add_up
 from shuffle_jobs import ShuffleJobs
 from spark import cluster
@@ -25,7 +27,7 @@ def lead(options, stack):
     workers = Chair(socket.gethostbyname(options.name), len(options.workers))
     data = None
     if nights := {run.work.seed for run in options.runs if run.work.is_night}:
-        data = NightData(options, nights)
+        data = (AnswersOfFirstRun if options.tables_on_workers else NightData)(options, nights)
     workers.meet("prepared")
     for number, run in enumerate(options.runs):
         programs = Programs(options, f"run{number}")
@@ -50,10 +52,7 @@ def conduct(run, programs, data, workers, running, loads_tables):
         hdfs.start_name_node(running, agents.hook_options() if agents.advises_name_node else [])
     if agents.advises_name_node:
         running.enter_context(agents.name_node_agent())
-    controller = None
-    if run.contender.has_controller:
-        controller = running.enter_context(agents.controller(listing.settings()))
-        await_true(lambda: agents.status("/health"), "the controller")
+    controllers = Controllers(agents, listing.settings(), running)
     spark.await_master()
     workers.meet("masters are up")
     reporter = running.enter_context(agents.steering(routers))
@@ -73,18 +72,20 @@ def conduct(run, programs, data, workers, running, loads_tables):
 
     routers.limit(is_timed=True)
     before = routers.counters()
-    events = options.conditions.draw_events(run.work.seed) if options.conditions else []
+    events = run.draw_events()
     timeline = routers.timeline(events)
+    leader_timeline = Timeline([e for e in events if e.kind == "killed-leader"], controllers.kill_leader)
     processor = ProcessorTime(options.cores)
     timed = running.enter_context(ExitStack())
 
     def on_timing():
         workers.meet("timing")
         timed.enter_context(timeline)
+        timed.enter_context(leader_timeline)
         timed.enter_context(agents.watching_advice())
         timed.enter_context(processor)
-        if run.work.mishap is Mishap.FOREFLOW_LOST and controller:
-            timer = threading.Timer(run.work.mishap_at_s, kill_group, [controller])
+        if run.work.mishap is Mishap.FOREFLOW_LOST:
+            timer = threading.Timer(run.work.mishap_at_s, controllers.kill_all)
             running.callback(timer.cancel)
             timer.start()
 
@@ -97,12 +98,13 @@ def conduct(run, programs, data, workers, running, loads_tables):
 
     hosts = sorted(workers.meet("measured"), key=lambda host: options.workers.index(host["name"]))
     fabric = add_up([own_routers, *(host.pop("routers") for host in hosts)])
+    on_hosts = [event for host in hosts for event in host.pop("events")]
     record = fabric | {
         "work": run.name,
         "contender": run.contender.name,
-        "conditions": options.conditions and asdict(options.conditions),
+        "conditions": run.conditions and asdict(run.conditions),
         "planned_events": list(map(asdict, events)),
-        "events": fabric["events"] + [event for host in hosts for event in host.pop("events")],
+        "events": fabric["events"] + leader_timeline.happened + on_hosts,
         "settings": run.settings(""),
         "has_hook": bool(agents.hook_options()),
         "has_agents": run.contender.has_agents,
@@ -117,7 +119,8 @@ def conduct(run, programs, data, workers, running, loads_tables):
         "master_processor": processor.result(),
         "advice": agents.advice,
         "nights_known": listing.nights_known,
-        "learnt": agents.status("/api/runs.txt") if run.work.is_night else None,
+        "learnt": controllers.ask_leader("/api/runs.txt") if run.work.is_night else None,
+        "controllers": controllers.statuses(),
     }
     workers.meet("checked")
     return record | {"steps_s": dict(workers.steps_s)}

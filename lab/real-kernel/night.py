@@ -4,11 +4,12 @@ import json
 import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import replace
 
 from hdfs import OUTPUT, TABLES
 from night_plan import Job, plan, read_sql
 from programs import now_ms
-from works import TINY_EXECUTOR
+from works import TINY_EXECUTOR, with_more_partitions
 
 # For each step that is not timed.
 UNTIMED_LIMIT_S = 240
@@ -84,7 +85,8 @@ def executors(work):
 class Night:
     def __init__(self, work, data, hdfs, listing, limit_s):
         self.work = work
-        self.jobs = plan(work.seed, is_deep=work.is_deep, is_site=work.is_site)
+        self.jobs = [replace(job, settings=with_more_partitions(job.settings, work.more_partitions))
+                     for job in plan(work.seed, is_deep=work.is_deep, is_site=work.is_site)]
         self.data = data
         self.hdfs = hdfs
         self.listing = listing
@@ -101,7 +103,7 @@ class Night:
         for reply in ThreadPoolExecutor(len(self.applications)).map(self.warm_up_one, self.applications):
             if "error" in reply:
                 raise SystemExit(f"The warm-up has failed: {reply['error']}")
-        self.answers = self.data.answers.result()[self.work.seed]
+        self.data.await_answers()
 
     def warm_up_one(self, name):
         application = self.applications[name]
@@ -127,10 +129,13 @@ class Night:
         ended = [job for job in self.jobs if job.name not in self.errors]
         replies = {job.name: self.applications[job.application].ask(job.name, job.name) for job in ended}
         wait(replies.values(), UNTIMED_LIMIT_S)
+        replies = {name: reply.result() for name, reply in replies.items() if reply.done()}
+        right = self.data.right_answers(self.work, {job.name: replies.get(job.name, {}).get("answer")
+                                                    for job in self.jobs})
         results = []
         for job in self.jobs:
-            reply = replies[job.name].result() if job in ended and replies[job.name].done() else {}
-            verdict = "right" if reply.get("answer") == self.answers[job.name] else "wrong"
+            reply = replies.get(job.name, {})
+            verdict = "right" if reply.get("answer") == right[job.name] else "wrong"
             results.append({"stages": [], "failed_tasks": 0, "written_bytes": {}, "task_seconds": {}} | reply | {
                 "name": job.name,
                 "application": job.application,

@@ -5,7 +5,8 @@ from dataclasses import dataclass, replace
 from itertools import product
 
 import site_settings
-from works import EVERY_WORK, NIGHT, PEAK_S, SITE_NIGHT, WORKS, Mishap, Work
+from conditions import Conditions
+from works import EVERY_WORK, NIGHT, PEAK_S, SITE_NIGHT, WORKS, Mishap, Work, with_more_partitions
 
 KINDS = ("direct", "foreflow", "alone", "learned", "hooks", "push")
 PREFIXES = ("spark.", "dfs.", "queue.", "vm.", "agent.", "controller.", "topology.", "env.", "hook.")
@@ -40,13 +41,17 @@ class Run:
     name: str
     work: Work
     contender: Contender
+    conditions: Conditions | None = None
 
     def __post_init__(self):
         if self.contender.is_on_yarn and not self.work.is_night:
             raise ValueError(f"{self.name}: push runs only nights, since YARN needs their HDFS")
 
+    def draw_events(self):
+        return self.conditions.draw_events(self.work.seed) if self.conditions else []
+
     def settings(self, prefix):
-        settings = EVERY_WORK | self.work.settings
+        settings = EVERY_WORK | with_more_partitions(self.work.settings, self.work.more_partitions)
         if self.work.is_site:
             settings |= site_settings.for_hardware(self.work.memory_mb, self.work.on_flash)
         elif not self.contender.has_agents:

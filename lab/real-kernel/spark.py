@@ -7,6 +7,7 @@ from class_archive import ARCHIVED_PATH, USE_ARCHIVE
 from programs import KIT, WORKLOAD, await_true, is_listening
 
 MASTER_PORT, SERVICE_PORT, EXECUTOR_PORT = 7077, 7337, 7400
+DRIVER_MB_PER_WORKER = 128
 
 
 def cluster(programs, run, directories, agents):
@@ -60,9 +61,9 @@ class Spark:
         self.settings |= more
         (self.conf / "spark-defaults.conf").write_text("".join(f"{k} {v}\n" for k, v in self.settings.items()))
 
-    def java(self, log, arguments, **pipes):
+    def java(self, log, arguments, heap_mb=1024, **pipes):
         arguments = [*USE_ARCHIVE, "-Dio.netty.tryReflectionSetAccessible=true", *arguments]
-        return self.programs.java(log, 1024, [*ARCHIVED_PATH, self.conf], arguments, **pipes)
+        return self.programs.java(log, heap_mb, [*ARCHIVED_PATH, self.conf], arguments, **pipes)
 
     def master(self):
         return self.java("master", ["org.apache.spark.deploy.master.Master", "--host", self.name])
@@ -96,4 +97,5 @@ class Spark:
         conf = [f"--conf={key}={value}" for key, value in settings.items()]
         submit = [*self.driver_options, "org.apache.spark.deploy.SparkSubmit", *conf]
         submit += ["--class", f"io.foreflow.lab.spark.{main}", WORKLOAD]
-        return self.java("driver-" + name, submit + arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        heap_mb = max(1024, DRIVER_MB_PER_WORKER * len(self.programs.options.workers))
+        return self.java("driver-" + name, submit + arguments, heap_mb, stdin=subprocess.PIPE, stdout=subprocess.PIPE)

@@ -15,6 +15,7 @@ from host import Host
 from meeting import Member
 from memory import Ballast
 from night import executors
+from night_data import Tables
 from processor_time import ProcessorTime
 from programs import Programs, await_true, kill_group, now_ms
 from routers import Routers
@@ -37,6 +38,9 @@ def is_first(options):
 def serve(options, stack):
     master = Member(options.master)
     disks = Disks(options, stack)
+    tables = None
+    if options.tables_on_workers and options.first_night is not None:
+        tables = Tables(options, options.workers.index(options.name), len(options.workers))
     master.meet("prepared")
     ballast = Ballast(options.allowances) if is_first(options) and not options.shared else None
     if ballast:
@@ -51,7 +55,7 @@ def serve(options, stack):
         programs = Programs(options, f"run{number}")
         with ExitStack() as running:
             running.callback(programs.tidy)
-            take_part(run, programs, disks, ballast, master, running, number == options.first_night)
+            take_part(run, programs, disks, ballast, master, running, number == options.first_night, tables)
         master.meet("stopped")
 
 
@@ -82,7 +86,7 @@ def limit_hardware(options, disks, routers, is_timed):
         options.fabric.limit_host(is_timed)
 
 
-def take_part(run, programs, disks, ballast, master, running, loads_tables):
+def take_part(run, programs, disks, ballast, master, running, loads_tables, tables):
     options = programs.options
     number = options.workers.index(options.name)
     site = options.conditions
@@ -110,6 +114,8 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables):
     if loads_tables:
         hdfs.await_data_node()
         master.meet("data nodes are up")
+        if tables:
+            tables.load(hdfs, run.work)
         master.meet("loaded")
     if hdfs:
         # An agent that had seen the disks go faster would rightly call them slow all night.
@@ -141,7 +147,7 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables):
     master.meet("ready")
     master.meet("timing")
     lost_ms = None
-    events = site.draw_events(run.work.seed) if site else []
+    events = run.draw_events()
     timeline = Timeline([event for event in events if event.host == number], host.impose, host.over)
     processor = ProcessorTime(options.cores, disks.servers(), counts_kernel=is_first(options))
     with processor, timeline, routers.timeline(events) as uplink_timeline:

@@ -37,6 +37,7 @@ class Work:
     is_site: bool = False  # It runs under a file of conditions, with the settings of site_settings.py.
     replicas: int = 2  # Of each block in HDFS.
     on_flash: bool = False  # The site has no spinning disk.
+    more_partitions: float = 1  # Its shuffles have so many times the partitions.
 
     @property
     def is_night(self):
@@ -46,6 +47,11 @@ class Work:
     def demand(self):
         """What decides how much memory its programs take."""
         return len(self.jobs), self.executor, self.memory_mb
+
+
+def with_more_partitions(settings, factor):
+    return {key: round(value * factor) if key == "spark.sql.shuffle.partitions" else value
+            for key, value in settings.items()}
 
 
 # Linux's defaults, whatever the machine has, and enough threads that the shuffle service keeps the disk's queue full.

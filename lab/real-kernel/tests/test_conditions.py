@@ -45,6 +45,10 @@ class ConditionsTest(unittest.TestCase):
         self.assertEqual(site.hosts[2].disks, (collapsing, collapsing, Disk("flash", 400)))
         self.assertEqual((site.name, site.racks, site.replicas, site.events), ("site", 2, 2, ()))
 
+    def test_a_killed_leader_strikes_no_host(self):
+        site = self.read(with_events("kind: killed-leader, at_s: 5") + "controllers: 3")
+        self.assertEqual((site.controllers, site.draw_events(1)), (3, [Event("killed-leader", 5)]))
+
     def test_a_file_reads_the_same_however_an_editor_saved_it(self):
         text = with_events("kind: crash, at_s: 5") + "# Café\n"
         for encoding in "utf-8-sig", "utf-16":
@@ -55,10 +59,11 @@ class ConditionsTest(unittest.TestCase):
     def test_each_mistake_is_named_with_its_line(self):
         mistakes = {
             "line 1: the file is empty": "",
+            "line 11: there must be one controller or three": CLUSTER + "controllers: 2",
             "line 1: the file must be a section": "- 1",
             "line 1: the file needs network": "replicas: 1",
             "line 1: 4 replicas need as many hosts": CLUSTER.replace("replicas: 2", "replicas: 4"),
-            "line 1: missing is neither a file nor one of bad-night": "base: missing",
+            "line 1: missing is neither a file nor one of 32-hosts": "base: missing",
             "line 1: site.yaml would be its own base": "base: site.yaml",
             "line 4: rack 1 has no host": CLUSTER.replace("rack: 1", "rack: 2"),
             "line 6: found character '\\t'": CLUSTER.replace("    count", "\tcount", 1),
@@ -123,6 +128,11 @@ class ConditionsTest(unittest.TestCase):
         self.read(with_events("kind: crash, at_s: 5, for_s: 9, host: 1"))
         self.assertEqual(check("night-1/direct").stdout, "night-1: crash at 5 s for 9 s (host 1)\n")
         self.assertIn("site has 3 hosts", check("night-1/direct", "--master", "m", "--workers", "a,b").stderr)
+        self.assertIn("their clusters differ", check("night-1/direct", "--conditions", "healthy").stderr)
+        other = self.file.with_name("other.yaml")
+        other.write_text(CLUSTER)
+        self.assertEqual(check("night-1/direct", "--conditions", other).stdout,
+                         "night-1: crash at 5 s for 9 s (host 1)\nnight-1: no events\n")
         self.file.write_text(CLUSTER + "event: []")
         refused = check("night-1/direct")
         self.assertEqual(refused.returncode, 2)

@@ -1,6 +1,7 @@
 """Builds the routers in a user namespace, where this file runs as a program and prints what it saw."""
 
 import json
+import multiprocessing
 import os
 import shutil
 import socket
@@ -8,10 +9,12 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from dataclasses import replace
 from pathlib import Path
 
 import fabric
 import namespaces
+import one_machine
 from conditions import find, load
 from disks import difference
 from routers import Routers
@@ -66,6 +69,45 @@ def observe(scratch):
     return seen | {"returned": connect_to_closed_port("worker3")}
 
 
+def observe_three_machines(scratch):
+    """Each machine is a namespace on a bridge, and joins the fabric in a process of its own."""
+    machines = {"master": "192.0.2.1", "worker0": "192.0.2.2", "worker1": "192.0.2.3"}
+    site = load(find("healthy"))
+    site = replace(site, hosts=site.hosts[1:3], network=replace(site.network, spines=2))
+    namespaces.isolate(machines, scratch)
+    one_machine.bridge(machines)
+    context = multiprocessing.get_context("fork")
+    everyone, seen = context.Barrier(len(machines), timeout=60), context.SimpleQueue()
+
+    def play(name):
+        namespaces.enter(name)
+        network = fabric.Fabric(site, "master", ["worker0", "worker1"], is_spread=True)
+        (scratch / name).mkdir()
+        network.join(name, scratch / name)
+        routers = Routers(network, name)
+        routers.limit(is_timed=True)
+        with socket.create_server((name, PORT), backlog=CONNECTIONS):
+            everyone.wait()
+            for _ in range(CONNECTIONS if name == "worker0" else 0):
+                socket.create_connection(("worker1", PORT), 30).close()
+            everyone.wait()
+        seen.put((name, routers.counters()))
+        network.leave(name)
+
+    players = [context.Process(target=play, args=[name]) for name in machines]
+    for player in players:
+        player.start()
+    for player in players:
+        player.join()
+    return dict(seen.get() for player in players if not player.exitcode)
+
+
+def run_apart(observation):
+    with tempfile.TemporaryDirectory() as scratch:
+        command = [*UNSHARE, sys.executable, "-B", __file__, observation.__name__, scratch]
+        return json.loads(subprocess.check_output(command, env=ENVIRONMENT))
+
+
 def can_build_routers():
     has_programs = all(shutil.which(name, path=ENVIRONMENT["PATH"]) for name in ("unshare", "ip", "tc", "nft", "ss"))
     trial = [*UNSHARE, "sh", "-c", "mount -t tmpfs tmpfs /run && ip netns add a && ip netns exec a nft add table ip a"]
@@ -76,9 +118,15 @@ def can_build_routers():
 class FabricTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        with tempfile.TemporaryDirectory() as scratch:
-            command = [*UNSHARE, sys.executable, "-B", __file__, scratch]
-            cls.seen = json.loads(subprocess.check_output(command, env=ENVIRONMENT))
+        cls.seen = run_apart(observe)
+
+    def test_on_separate_machines_each_counts_the_routers_that_it_keeps(self):
+        used = {machine: {link for link, size in counters.items() if ">" in link and size > 1000}
+                for machine, counters in run_apart(observe_three_machines).items()}
+        self.assertEqual(used, {
+            "worker0": {"leaf0>spine0", "leaf0>spine1"},
+            "worker1": {"leaf1>spine0", "leaf1>spine1"},
+            "master": {"spine0>leaf0", "spine0>leaf1", "spine1>leaf0", "spine1>leaf1"}})
 
     def test_connections_between_racks_are_hashed_over_every_spine(self):
         up = [self.seen["between racks"].get(f"leaf0>spine{spine}", 0) for spine in range(4)]
@@ -97,5 +145,13 @@ class FabricTest(unittest.TestCase):
         self.assertEqual((self.seen["crashed"], self.seen["returned"]), ("TimeoutError", "ConnectionRefusedError"))
 
 
+class KeepersTest(unittest.TestCase):
+    def test_no_machine_of_32_keeps_two_routers_and_each_leaf_is_in_its_rack(self):
+        workers = [f"worker{number}" for number in range(32)]
+        keepers = fabric.Fabric(load(find("32-hosts")), "master", workers, is_spread=True).keepers
+        self.assertCountEqual(keepers.values(), workers)
+        self.assertEqual([keepers[f"leaf{rack}"] for rack in range(16)], workers[::2])
+
+
 if __name__ == "__main__":
-    print(json.dumps(observe(Path(sys.argv[1]))))
+    print(json.dumps(globals()[sys.argv[1]](Path(sys.argv[2]))))

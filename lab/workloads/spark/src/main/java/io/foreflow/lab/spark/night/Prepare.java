@@ -2,6 +2,7 @@ package io.foreflow.lab.spark.night;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.Serializable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.apache.spark.rdd.PartitionPruningRDD;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import scala.Function1;
 
 /**
  * What a night needs beforehand, worked out by Spark in one process, with no HDFS, no shuffle service and no network.
  *
  * <ul>
- *   <li>{@code tables DIRECTORY SCALE} makes the tables.
+ *   <li>{@code tables DIRECTORY SCALE SHARE SHARES} makes one of so many shares of the tables' files.
  *   <li>{@code answers TABLES OUTPUT} takes a JSON list of jobs, each after those that it reads, and prints their answers.
  *   <li>{@code rehearse DIRECTORY SQL} runs one query on tiny tables, so that its classes can be archived.
  * </ul>
@@ -29,7 +33,8 @@ public final class Prepare {
     public static void main(String[] args) throws IOException {
         SparkSession spark = SparkSession.builder().getOrCreate();
         if (args[0].equals("tables")) {
-            makeTables(spark, args[1], Double.parseDouble(args[2]));
+            makeTables(
+                    spark, args[1], Double.parseDouble(args[2]), Integer.parseInt(args[3]), Integer.parseInt(args[4]));
         } else if (args[0].equals("rehearse")) {
             Map<String, Dataset<Row>> tables = Tables.make(spark, 0.01);
             for (String name : List.of("web_sales", "web_returns", "profiles")) {
@@ -45,16 +50,26 @@ public final class Prepare {
         spark.stop();
     }
 
-    static void makeTables(SparkSession spark, String directory, double scale) {
+    static void makeTables(SparkSession spark, String directory, double scale, int share, int shares) {
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
             Tables.make(spark, scale).entrySet().stream()
                     .map(table -> CompletableFuture.runAsync(
-                            () -> table.getValue().write().parquet(directory + "/" + table.getKey()), threads))
+                            () -> write(table.getKey(), table.getValue(), directory, share, shares), threads))
                     .toList()
                     .forEach(CompletableFuture::join);
         } finally {
             threads.shutdown();
+        }
+    }
+
+    /** Each partition is a file, and only those of the share are made. */
+    static void write(String name, Dataset<Row> table, String directory, int share, int shares) {
+        Function1<Object, Object> isOwn = (Function1<Object, Object> & Serializable)
+                file -> Math.floorMod((Integer) file + name.hashCode(), shares) == share;
+        RDD<Row> wanted = PartitionPruningRDD.create(table.rdd(), isOwn);
+        if (wanted.getNumPartitions() > 0) {
+            table.sparkSession().createDataFrame(wanted, table.schema()).write().parquet(directory + "/" + name);
         }
     }
 

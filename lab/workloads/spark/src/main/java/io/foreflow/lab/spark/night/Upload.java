@@ -20,8 +20,9 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.net.NetUtils;
 
 /**
- * {@code Upload FROM TO REPLICAS HOST:PORT/RACK...} copies tables into HDFS. Files go round the DataNodes, because random places would
- * leave some disks a tenth fuller than others, and different ones each time that the benchmark starts.
+ * {@code Upload FROM TO REPLICAS SHARE SHARES HOST:PORT/RACK...} copies tables into HDFS. Files go round the DataNodes, because random places would
+ * leave some disks a tenth fuller than others, and different ones each time that the benchmark starts. Where several hosts each have a
+ * share of the files, those take turns in that round.
  */
 public final class Upload {
     record Node(String address, String rack) {}
@@ -31,7 +32,9 @@ public final class Upload {
     public static void main(String[] args) throws Exception {
         Path from = Path.of(args[0]);
         int replicas = Integer.parseInt(args[2]);
-        List<Node> nodes = Arrays.stream(args, 3, args.length)
+        int share = Integer.parseInt(args[3]);
+        int shares = Integer.parseInt(args[4]);
+        List<Node> nodes = Arrays.stream(args, 5, args.length)
                 .map(node -> node.split("/", 2))
                 .map(parts -> new Node(parts[0], parts[1]))
                 .toList();
@@ -41,7 +44,7 @@ public final class Upload {
             for (Path file : all.filter(path -> path.toString().endsWith(".parquet"))
                     .sorted()
                     .toList()) {
-                InetSocketAddress[] places = places(copies.size(), nodes, replicas).stream()
+                InetSocketAddress[] places = places(share + shares * copies.size(), nodes, replicas).stream()
                         .map(node -> NetUtils.createSocketAddr(node.address()))
                         .toArray(InetSocketAddress[]::new);
                 copies.add(() -> copy(file, hdfs, args[1] + "/" + from.relativize(file), places));

@@ -69,6 +69,19 @@ class WarehouseTest {
     }
 
     @Test
+    void theSharesOfATableTogetherHaveEachRowOnce() {
+        Dataset<Row> numbers = spark.range(0, 60, 1, 6).toDF();
+        for (int share = 0; share < 3; share++) {
+            Prepare.write("numbers", numbers, directory + "/" + share, share, 3);
+            assertThat(spark.read()
+                            .parquet(directory + "/" + share + "/numbers")
+                            .count())
+                    .isEqualTo(20);
+        }
+        assertThat(Answer.of(spark.read().parquet(directory + "/*/numbers"))).isEqualTo(Answer.of(numbers));
+    }
+
+    @Test
     void theAnswerIsOfWhatIsOnDisk() throws IOException {
         Supplier<String> answer =
                 warehouse().run(new NightJob("copy", "select id from numbers", List.of(), true, Map.of()));
