@@ -1,7 +1,7 @@
 # Auditing the promises
 
 **Problem.** The checker, the fault scenarios and the mechanisms could share a blind spot. So the promises were listed
-again from the manual alone, and a second checker was written from [the format of histories](../docs/lab/history.md) before reading the first. It was a
+again from the manual alone, and a second checker was written from [the format of histories](../lab/checker/history-format.md) before reading the first. It was a
 throwaway script, and is not kept: what it caught that `foreflow check` missed has been moved into `foreflow check`.
 
 ## What was run

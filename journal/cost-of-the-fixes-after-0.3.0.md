@@ -10,7 +10,7 @@ of an AMD EPYC, 128 GiB and OpenJDK 17.0.15. It ran nothing else, but its host h
     timeout 65 ./foreflow bench storm --reducers-per-s 480 --repeat 5 --out out/storm
     ./foreflow simulate scenarios/lab-small-blocks.yaml --policy foreflow
 
-[The benchmark's page](../docs/lab/storm-benchmark.md) defines the terms. The limit of 65 s was too tight: it cut off the first storm run of f8a86fc8, which left no report.
+[The benchmark's page](../lab/harness/storm-benchmark.md) defines the terms. The limit of 65 s was too tight: it cut off the first storm run of f8a86fc8, which left no report.
 
 | | f8a86fc8 | 2cc118c1 |
 |---|---|---|

@@ -121,7 +121,7 @@ The warm-up job is 320,000 blocks at 200 hosts, nearly three times the night, an
 another, the night began two minutes later than we expected, and our first faults struck before it. That moved one rack to its standby relay, so the
 night's own cut of that rack's first relay moved nobody. Faults should wait for the driver's "time 0".
 
-The partition left no disk idle this time. Another disk was idle for 5.6 s long afterwards, which [the manual](../docs/performance/storm.md#a-night-on-200-hosts) describes.
+The partition left no disk idle this time. Another disk was idle for 5.6 s long afterwards, which [the manual](earlier-figures/two-hundred-hosts.md) describes.
 
 ## 10,000 hosts on one machine
 

@@ -10,7 +10,7 @@ deafness for the silence of every host.
 
 **Fix.** Each replica has a `Watchdog` on a thread of its own. Four times a second it looks whether each thread, the log and the
 renewals have moved, and tells the other replicas whether it is fit and which agents it reaches. `Succession` has the leader
-resign in favour of a fit replica that would do better, by [the rules in the manual](../../docs/internals/controller.md#giving-up-office). A
+resign in favour of a fit replica that would do better, by [the rules in the manual](../../docs/internals/controller.md#transferring-leadership). A
 replica's patience doubles at each handover, so a trouble that every leader has does not keep office moving. Silence counts only
 while the leader is able to serve and no replica reaches the host.
 

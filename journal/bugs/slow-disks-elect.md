@@ -7,7 +7,7 @@
 **Cause.** Reports went unanswered for longer than a lease, and `Succession` held that against the leader. A replica's note said nothing of its disk.
 
 **Fix.** Each note says how long the replica's syncs now take. The leader takes the quickest majority's time, and does not count
-[what that explains](../../docs/internals/controller.md#giving-up-office). It logs the time. A disk that has been idle for 2 s counts as quick, so an old slow sync excuses no
+[what that explains](../../docs/internals/controller.md#transferring-leadership). It logs the time. A disk that has been idle for 2 s counts as quick, so an old slow sync excuses no
 leader that sends no entries.
 
 The first version excused only lost leases and a stalled log. In the simulation, syncs of 1.5 s then still moved office, because renewals stop too.

@@ -19,6 +19,7 @@ are in the manual.
 | [Later simulations](simulated.md) | Harrow, foresight, larger blocks and single jobs, at the commits that it names |
 | [The proxy](proxy.md) | Crowds of readers, and restarts under the supervisor |
 | [The proxy under faults](proxy-faults.md), [its steering](proxy-steering.md) | Release 0.2.0 under 1,143 faults, and on Linux routers |
+| [A night on 200 hosts](two-hundred-hosts.md) | A replay on separate machines, with the proxy |
 | [The first hook](first-hook.md) | Single shuffles and queries on separate machines, at commit f785f10f |
 
 ## Figures of releases 0.2.0 to 0.3.1

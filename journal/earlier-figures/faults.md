@@ -1,7 +1,7 @@
 # Faults on real processes
 
 Unless a section says otherwise, each figure is one run of commit 62ac50a, on an AMD EPYC with 32 vCPUs and 128 GB whose
-other cores had other work. The faults are described in [lab.md](../../docs/lab/replay.md#faults), and the promises in [guarantees.md](../../docs/guarantees.md).
+other cores had other work. The faults are described in [lab.md](../../lab/harness/README.md#faults), and the promises in [guarantees.md](../../docs/guarantees.md).
 
 ## The promises
 

@@ -20,7 +20,7 @@ its run, and a dash means that the run had no such case.
     ./foreflow run scenarios/NAME.yaml --policy foreflow --seed SEED --out out/NAME
     ./foreflow check out/NAME
 
-[The lab](../../docs/lab/replay.md#faults) describes the faults. Scenarios marked * are in [experiments/fault-audit/nights](../../experiments/fault-audit/nights).
+[The lab](../../lab/harness/README.md#faults) describes the faults. Scenarios marked * are in [experiments/fault-audit/nights](../../experiments/fault-audit/nights).
 Under `demo`, the lab itself checks the jobs' answers. `foreflow check` also judged every run but the last.
 
 | Run | Seed | Faults | Leaders | Transfers owed | Blocks compared | Fallback, ms | Guided again, ms | Longest hold, s |

@@ -1,6 +1,6 @@
 # The proxy's steering on Linux routers
 
-These runs use ordinary TCP over [kernel routers](../../docs/lab/fabric.md#kernel-routers), with [marks](../../docs/steering.md) for paths and classes.
+These runs use ordinary TCP over [kernel routers](../../lab/emulator/README.md#kernel-routers), with [marks](../../docs/steering.md) for paths and classes.
 Unless it says otherwise, each ran alone on 8 virtual cores of an AMD EPYC. Every byte or answer was checked. The uplinks are slow, from 10 to
 78 Mbit/s after `scale`, and socket buffers are small to match, so the cost of reordering at real rates is not measured. No
 hardware switch was tested. The runs are of commit 94778937 or before, whose agents marked their own sockets as proxies.

@@ -22,7 +22,7 @@ was verified, no promise was broken and `emulation_valid` was true in all of the
 
 - On `lab-night` one disk is busy for most of the night under any gate, so ordering shortens jobs and not the night. The
   4% is [seeks saved](../read-ahead.md#blocks-of-middling-size) on that disk.
-- Before requests could slip past blocks at the [emulated ports](../../docs/lab/fabric.md), and on shared cores, `stock` took 327 and
+- Before requests could slip past blocks at the [emulated ports](../../lab/emulator/README.md), and on shared cores, `stock` took 327 and
   217 s, and `local` 198 s on `lab-degraded`. Commit 22b2b21 took 79.3 s there.
 - `foreflow` on `lab-degraded` is 7% behind its simulation, which has no round trips and no cold JVMs.
 - Under heavy crowding, earlier builds of `foreflow` took 92 s on `lab-degraded` and 134 to 182 s on `lab-night`, where
@@ -46,7 +46,7 @@ mean job is 9% shorter. Each commit ran in its own lab, and the newer lab's port
 
 ## Forty hosts on separate machines
 
-`scenarios/forty-hosts.yaml` is 34 jobs and 1 TB, with a bound of 76.1 s. It ran under [`foreflow scatter`](../../docs/lab/replay.md#separate-machines)
+`scenarios/forty-hosts.yaml` is 34 jobs and 1 TB, with a bound of 76.1 s. It ran under [`foreflow scatter`](../../lab/harness/README.md#separate-machines)
 with mutual TLS, and the leader was killed 35 s in and restarted 4 s later.
 
 The machines were AMD EPYC virtual machines: 2 vCPUs for each host and each controller, 1 for the driver, and four of

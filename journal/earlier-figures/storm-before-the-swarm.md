@@ -2,7 +2,7 @@
 
 The manual had these figures at commit d8f4f864. That benchmark had four disks a host, no small shuffles and no known jobs.
 
-This page measures how soon the controller guides transfers, with [`foreflow bench storm`](../../docs/lab/storm-benchmark.md), which defines the terms. A **storm** is a burst of hundreds of
+This page measures how soon the controller guides transfers, with [`foreflow bench storm`](../../lab/harness/storm-benchmark.md), which defines the terms. A **storm** is a burst of hundreds of
 thousands of announced transfers. A **night** is the steady start of reducers around it. A **lapse** is one agent or switch losing its lease once, which makes it fall back to
 default routing until its lease is renewed.
 
@@ -11,14 +11,14 @@ A reducer was placed in 31 ms at the 99th percentile, where the aim is 25. With 
 Jobs do not wait for placement: until a host has the news, it neither steers that reducer's blocks nor reads them ahead.
 
 Unless a section says otherwise, all processes ran on one otherwise idle virtual machine: 32 vCPUs of an AMD EPYC, 128 GB, Java 17, and one disk for all three controllers, with fsync and mutual TLS.
-Agents reach their relays [in memory](../../docs/lab/storm-benchmark.md#what-is-real-and-what-is-not). Times are in ms, and a cell with three figures gives three runs.
+Agents reach their relays [in memory](../../lab/harness/storm-benchmark.md#what-is-real-and-what-is-not). Times are in ms, and a cell with three figures gives three runs.
 The sections from "A large failover" on were measured with earlier builds, whose load generator [stalled](../bugs/storm-generator-stalls.md) and started a storm's reducers 300 ms early.
 
 ## A busy night
 
     ./foreflow bench storm --reducers-per-s 480 --repeat 10 --fault kill --spread 1s
 
-There are 2,400 hosts, and ten storms of 400,000 fetches, each within one second. The leader is killed in the last. All three runs were [valid](../../docs/lab/storm-benchmark.md#when-the-load-generator-sets-the-pace),
+There are 2,400 hosts, and ten storms of 400,000 fetches, each within one second. The leader is killed in the last. All three runs were [valid](../../lab/harness/storm-benchmark.md#when-the-load-generator-sets-the-pace),
 with the load generator at most 38 ms late. Everything was placed, with no refusal, and with no lapse or election but the kill's. The first run was the worst.
 
 | Before the kill, from when it was due | p50 | p99 | Max |

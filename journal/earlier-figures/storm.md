@@ -1,6 +1,6 @@
 # Storms
 
-[storm-benchmark.md](../../docs/lab/storm-benchmark.md) says what `foreflow bench storm` does. Unless a section says otherwise, all
+[storm-benchmark.md](../../lab/harness/storm-benchmark.md) says what `foreflow bench storm` does. Unless a section says otherwise, all
 its processes ran on one otherwise idle virtual machine: 32 vCPUs of an AMD EPYC, 128 GB, and one disk for all three
 controllers, with fsync on. In every run below, every transfer was acknowledged and had a valid path and pacing.
 

@@ -1,6 +1,6 @@
 # Replayed nights on real processes
 
-These nights ran in [the lab](../../../docs/lab/replay.md), with real agents and controllers, and emulated disks and switches. Each has 30 jobs that
+These nights ran in [the lab](../../../lab/harness/README.md), with real agents and controllers, and emulated disks and switches. Each has 30 jobs that
 shuffle 600 GB in large blocks on 24 hosts. `lab-night` has healthy hardware, and `lab-degraded` has one weak uplink and two busy ones.
 `local` is the baseline that gives each disk a first-come queue.
 
@@ -26,4 +26,4 @@ other work, in which the switches waited for a core from 27 to 57% of the time. 
   different values of `--controller-latency` and `--tolerance`, which took from 65 to 73 s.
 - In both, over 99% of large fetches' bytes were predicted, and over 99% of those between racks took their assigned paths.
 
-Other pages have [a night of smaller blocks](../simulated.md#real-processes), and [one on 200 hosts](../../../docs/performance/storm.md#a-night-on-200-hosts).
+Other pages have [a night of smaller blocks](../simulated.md#real-processes), and [one on 200 hosts](../two-hundred-hosts.md).

@@ -1,6 +1,6 @@
 # Steering on Linux routers
 
-These runs use ordinary TCP over [kernel routers](../../../docs/lab/fabric.md#kernel-routers), with [marks](../../../docs/steering.md) for paths and classes.
+These runs use ordinary TCP over [kernel routers](../../../lab/emulator/README.md#kernel-routers), with [marks](../../../docs/steering.md) for paths and classes.
 They are of commit 76d896f3, and shared 32 virtual cores of an AMD EPYC with other work, at loads of 11 to 114. Every byte or answer was checked. The uplinks are slow, from 10 to
 78 Mbit/s after `scale`, and socket buffers are small to match, so the cost of reordering at real rates is not measured. No
 hardware switch was tested.

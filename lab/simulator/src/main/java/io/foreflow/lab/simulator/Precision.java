@@ -6,7 +6,7 @@ import io.foreflow.lab.simulator.clock.World;
 import java.time.Duration;
 
 /**
- * The simulator's two approximations. docs/lab/simulator.md measures what each costs in accuracy.
+ * The simulator's two approximations. docs/lab/simulator.md describes them.
  *
  * @param tolerance how far a link with one flow may run ahead of the exact model, or behind it
  * @param zones groups of racks that run side by side; with more than one, news between them waits for a window's end

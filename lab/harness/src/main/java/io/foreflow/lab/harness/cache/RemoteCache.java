@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An agent's connection to the cache of its emulated disks. docs/lab/fabric.md has the protocol.
+ * An agent's connection to the cache of its emulated disks. lab/emulator/README.md has the protocol.
  */
 public final class RemoteCache implements Cache, DiskMonitor.Finder {
     private static final int ANSWER_MAX_BYTES = 96;
