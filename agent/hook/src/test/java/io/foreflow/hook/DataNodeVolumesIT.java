@@ -87,11 +87,15 @@ class DataNodeVolumesIT extends OnHost {
     /** Stock HDFS would end with each volume at 88%. */
     @Test
     void volumesFillEvenlyInTheEndThoughOneIsAvoided() throws Exception {
-        start(List.of(), SHRINK, SIXTY, "blocks:72");
+        start(List.of(), SHRINK, "blocks:30", "blocks:30", "blocks:72");
         step();
 
         try (MockAdviser agent = advise(0.02, 1, 1)) {
-            assertThat(step()[0]).isLessThan(10);
+            assertThat(step()[0]).isLessThan(5);
+            step();
+            assertThat(Arrays.stream(node.counted).max().orElseThrow())
+                    .as("at most a tenth of a volume above the mean of 20")
+                    .isLessThanOrEqualTo(20 + CAPACITY_BLOCKS / 10);
             step();
         }
 
