@@ -50,7 +50,8 @@ public final class Upload {
                 copies.add(() -> copy(file, hdfs, args[1] + "/" + from.relativize(file), places));
             }
         }
-        ExecutorService threads = Executors.newFixedThreadPool(3 * nodes.size());
+        // Each open file reserves a block at every replica.
+        ExecutorService threads = Executors.newFixedThreadPool(3 * nodes.size() / shares);
         try {
             for (Future<Long> copy : threads.invokeAll(copies)) {
                 copy.get();
