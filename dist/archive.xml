@@ -17,6 +17,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>src/main/uninstall.sh</source>
+      <destName>uninstall</destName>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>src/main/yarn/node-health.sh</source>
       <outputDirectory>yarn</outputDirectory>
       <fileMode>0755</fileMode>
@@ -57,6 +62,7 @@
       <directoryMode>0755</directoryMode>
       <excludes>
         <exclude>install.sh</exclude>
+        <exclude>uninstall.sh</exclude>
         <exclude>yarn/node-health.sh</exclude>
       </excludes>
     </fileSet>

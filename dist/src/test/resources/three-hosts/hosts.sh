@@ -13,6 +13,13 @@ until_true() {
     until "$@" >last.txt 2>&1; do sleep 0.5; done
 }
 
+# site KEY VALUE...: prints a file of Hadoop's settings.
+site() {
+    echo '<configuration>'
+    printf '<property><name>%s</name><value>%s</value></property>\n' "$@"
+    echo '</configuration>'
+}
+
 boot() {
     local host=host$1 name
     mkdir -p "$host"/{home,tmp,etc/systemd/system,opt/{disk,spark/conf},lib,run/systemd/system,bin}

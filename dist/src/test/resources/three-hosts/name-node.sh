@@ -9,12 +9,6 @@ CLASSPATH=/opt/hadoop:$(cat hadoop.classpath)
 export CLASSPATH
 servers=org.apache.hadoop.hdfs.server
 
-site() {
-    echo '<configuration>'
-    printf '<property><name>%s</name><value>%s</value></property>\n' "$@"
-    echo '</configuration>'
-}
-
 foreflow() {
     "$RELEASE/foreflow" "$@" --config site/agent/agent.yaml --certs site
 }

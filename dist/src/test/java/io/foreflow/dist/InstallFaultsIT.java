@@ -10,13 +10,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the archive's {@code install} on one host, where something goes wrong. */
+/** Runs the archive's {@code install} and {@code uninstall} on one host, where something goes wrong. */
 class InstallFaultsIT {
     /** The archive's sums must be right. Then its nodes give way to a command that only prints the settings. */
     private static final String RELEASE = """
             mkdir foreflow-test; cd foreflow-test; tar xzf '%s' --strip-components=1
             grep -q controller/jvm.options SHA256SUMS; sha256sum --check --quiet SHA256SUMS; [ $(grep -c 'lib/.*jar' SHA256SUMS) = $(ls lib/*.jar | wc -l) ]
-            ls | grep -Evx 'install|agent|systemd|SHA256SUMS' | xargs rm -r
+            ls | grep -Evx '(un)?install|agent|systemd|SHA256SUMS' | xargs rm -r
             printf '#!/bin/sh\\n[ "$2" != --print ] || cat "$6"\\n' >foreflow; chmod +x foreflow; sha256sum foreflow agent/* systemd/* >SHA256SUMS
             cd ..; . "$RIGS/one-host.sh"
             """;
@@ -305,6 +305,67 @@ class InstallFaultsIT {
                         stand_in sync 'case $1 in /opt/conf/*) ! rm first 2>/dev/null || HOST=two foreflow-test/install --user spark agent ;; esac'
                         put_in; starts SPARK_WORKER_OPTS; starts SPARK_SHUFFLE_OPTS
                         """)).endsWith("hooked\nhooked\n");
+    }
+
+    /** The machine's own folders of these names must stay as they are. */
+    private static final String FOR_REMOVAL = """
+            (cd foreflow-test; sha256sum uninstall >>SHA256SUMS)
+            for folder in /var/lib /var/tmp /dev/shm; do mount -n -t tmpfs none $folder; done
+            stand_in userdel 'sed -i "/^$1:/d" /etc/passwd'
+            take_out() { setsid -w foreflow-test/uninstall "$@"; }
+            """;
+
+    @Test
+    void whereverUninstallIsKilledTheWorkerStartsAndASecondRunLeavesTheHostAsItWas() throws Exception {
+        String said = onHost(FOR_REMOVAL + """
+                stand_in rm "$step; exec $(command -v rm) \\"\\$@\\""
+                state() { find /opt /etc/systemd /usr/local/bin /var/lib /etc/foreflow* 2>/dev/null | sort; cat /opt/conf/*; }
+                state >before; cp etc/passwd passwd
+                n=0; until [ -e finished ]; do
+                  cp passwd etc/passwd; foreflow-test/install --steer-tasks --user spark controller agent; mkdir /var/lib/foreflow-agent
+                  echo $n >steps; ! take_out --purge || touch finished; /bin/rm steps
+                  starts SPARK_WORKER_OPTS
+                  take_out --purge; state | diff before -
+                  n=$((n + 1)); echo "mended $n"
+                done
+                grep -c foreflow /etc/passwd || true
+                """);
+
+        assertThat(said).contains("mended 10").endsWith("\n0\n");
+    }
+
+    @Test
+    void uninstallKeepsTheKeysUnlessItPurgesAndAlwaysTheOperatorsOwnFiles() throws Exception {
+        assertThat(onHost(FOR_REMOVAL + """
+                        put_in; touch /opt/foreflow/own.key; mkdir /opt/foreflow-site; touch /opt/foreflow-site/authority.key
+                        /opt/foreflow/uninstall; ls /etc/foreflow/authority.key; take_out --purge >/dev/null; find /opt/foreflow* -type f | sort
+                        """))
+                .endsWith(
+                        "/etc/foreflow/authority.key\n/opt/foreflow-site/authority.key\n/opt/foreflow-test/own.key\n");
+    }
+
+    @Test
+    void uninstallTakesOutTheOptionsThatTheManualHasOperatorsAdd() throws Exception {
+        assertThat(onHost(FOR_REMOVAL + """
+                        put_in; mkdir '/opt/old hadoop'; jar=/opt/foreflow/agent/foreflow-hook.jar
+                        printf '%s\\r\\n' 'A=1' "hook=$jar" 'if [ -r $hook ]; then export HDFS_DATANODE_OPTS="$HDFS_DATANODE_OPTS -javaagent:$hook=/run/foreflow"; fi' 'B=2' >'/opt/old hadoop/hadoop-env.sh'
+                        echo "spark.executor.extraJavaOptions -Xss4m -javaagent:$jar=/run/foreflow -Dforeflow.hook.tasks=true -javaagent:/own.jar" >/opt/conf/spark-defaults.conf
+                        take_out '/opt/old hadoop'; cat '/opt/old hadoop/hadoop-env.sh' /opt/conf/spark-defaults.conf; ls $jar
+                        /opt/foreflow/uninstall >/dev/null; ls /opt
+                        """))
+                .contains("Kept the hook's jar")
+                .endsWith(
+                        "A=1\r\nB=2\r\nspark.executor.extraJavaOptions -Xss4m -javaagent:/own.jar\n/opt/foreflow/agent/foreflow-hook.jar\nconf\nold hadoop\n");
+    }
+
+    @Test
+    void uninstallChangesNothingIfItCannotTakeOutAnOption() throws Exception {
+        assertThat(onHost(FOR_REMOVAL + """
+                        put_in; echo 'export OWN="$(foreflow hook)"' >/opt/conf/yarn-env.sh
+                        take_out || echo status $?; starts SPARK_WORKER_OPTS
+                        """))
+                .contains("/opt/conf/yarn-env.sh gives the hook in a way of its own")
+                .endsWith("status 2\nhooked\n");
     }
 
     private static Path archive() {

@@ -32,7 +32,7 @@ class InstallIT {
         String archive = System.getProperty("release") + ".tar.gz";
         Files.createSymbolicLink(
                 work.resolve(archive), Path.of("target", archive).toAbsolutePath());
-        linkSpark();
+        namespaces.linkSpark();
 
         int status = namespaces.run("exec \"$RIGS/three-hosts/run.sh\"");
 
@@ -54,17 +54,6 @@ class InstallIT {
                 .as("each controller's memory")
                 .hasSize(3)
                 .allMatch(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024 < 1_000_000_000L);
-    }
-
-    private void linkSpark() throws IOException {
-        Path jars = Files.createDirectories(work.resolve("spark/jars"));
-        Path built = Path.of("../lab/workloads/spark/target").toAbsolutePath();
-        Files.createSymbolicLink(jars.resolve("job.jar"), built.resolve("foreflow-spark.jar"));
-        String[] libraries =
-                Files.readString(built.resolve("runtime.classpath")).strip().split(":", -1);
-        for (int i = 0; i < libraries.length; i++) {
-            Files.createSymbolicLink(jars.resolve(i + ".jar"), Path.of(libraries[i]));
-        }
     }
 
     private Map<String, String> settingsOf(String host) throws IOException {

@@ -18,11 +18,7 @@ class NameNodeInstallIT {
     void aRunningNameNodeSteersReadsUntilTheControllerOrItsAgentIsKilled() throws Exception {
         Namespaces namespaces = new Namespaces(work);
         namespaces.assumeAvailable();
-        Files.writeString(
-                work.resolve("hadoop.classpath"),
-                Files.readString(Path.of("../lab/workloads/hadoop/target/runtime.classpath"))
-                                .strip() + ":"
-                        + Path.of("../agent/hook/target/hadoop/hdfs.jar").toAbsolutePath());
+        namespaces.linkHdfs();
         String release = System.getProperty("release");
 
         int status = namespaces.run("tar xzf '%s'; RELEASE='%s' exec \"$RIGS/three-hosts/name-node.sh\""

@@ -3,6 +3,7 @@ package io.foreflow.dist;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -12,6 +13,27 @@ record Namespaces(Path work) {
         assumeTrue(
                 run("ip link add rack type bridge && ip link add host type veth") == 0,
                 "it takes iproute2 and user namespaces");
+    }
+
+    /** Puts Spark's jars in {@code spark/jars}. */
+    void linkSpark() throws IOException {
+        Path jars = Files.createDirectories(work.resolve("spark/jars"));
+        Path built = Path.of("../lab/workloads/spark/target").toAbsolutePath();
+        Files.createSymbolicLink(jars.resolve("job.jar"), built.resolve("foreflow-spark.jar"));
+        String[] libraries =
+                Files.readString(built.resolve("runtime.classpath")).strip().split(":", -1);
+        for (int i = 0; i < libraries.length; i++) {
+            Files.createSymbolicLink(jars.resolve(i + ".jar"), Path.of(libraries[i]));
+        }
+    }
+
+    /** Names HDFS's jars in {@code hadoop.classpath}. */
+    void linkHdfs() throws IOException {
+        Files.writeString(
+                work.resolve("hadoop.classpath"),
+                Files.readString(Path.of("../lab/workloads/hadoop/target/runtime.classpath"))
+                                .strip() + ":"
+                        + Path.of("../agent/hook/target/hadoop/hdfs.jar").toAbsolutePath());
     }
 
     /** The script finds the tests' resources in {@code $RIGS}. */
