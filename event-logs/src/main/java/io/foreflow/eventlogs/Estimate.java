@@ -97,7 +97,7 @@ final class Estimate {
      * One application. The shares are of its tasks' time.
      *
      * @param seconds for how long any of its stages ran
-     * @param savedMaxSeconds what it would lose of that if each stage shrank by its tasks' waits for small, slow blocks
+     * @param savedMaxSeconds how much less that would be if each stage shrank by its tasks' waits for small, slow blocks
      */
     record Job(
             String id,

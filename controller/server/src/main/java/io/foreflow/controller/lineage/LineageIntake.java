@@ -52,6 +52,10 @@ public final class LineageIntake implements AutoCloseable {
 
     private static final int UNSTORED_WARNING_SECONDS = 60;
 
+    private static final Reply STORED = Reply.text(Reply.OK, "stored");
+    private static final Reply HELD =
+            Reply.text(202, "held in case this replica is elected. Only the leader stores it, so send it to each");
+
     /** The replicated log, as far as this needs it. */
     public interface Leader {
         boolean leads();
@@ -99,18 +103,15 @@ public final class LineageIntake implements AutoCloseable {
             return CompletableFuture.completedFuture(
                     counted(Reply.text(503, "over 1,000 events or 16 MB came within a second; send it again")));
         }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return counted(take(event));
-                    } finally {
-                        thread.schedule(() -> allowance.release(charge), 1, TimeUnit.SECONDS);
-                    }
-                },
-                thread);
+        // Storing is a turn of its own, so that all the events that have come meanwhile share one entry of the log.
+        return CompletableFuture.supplyAsync(() -> hold(event), thread)
+                .thenApplyAsync(
+                        reply -> counted(reply.equals(HELD) && leader.leads() && store() ? STORED : reply), thread)
+                .whenComplete(
+                        (reply, failure) -> thread.schedule(() -> allowance.release(charge), 1, TimeUnit.SECONDS));
     }
 
-    private Reply take(Upload event) {
+    private Reply hold(Upload event) {
         if (!List.of("", "identity", "gzip").contains(event.encoding())) {
             return Reply.text(415, "an event must be plain or packed with gzip");
         }
@@ -131,10 +132,7 @@ public final class LineageIntake implements AutoCloseable {
             return Reply.text(400, "eventTime is over " + Declarations.KEPT.toDays() + " days ago");
         }
         held.apply(DeclarationsChange.newBuilder().addAllDeclarations(declared).build());
-        return leader.leads() && store()
-                ? Reply.text(Reply.OK, "stored")
-                : Reply.text(
-                        202, "held in case this replica is elected. Only the leader stores it, so send it to each");
+        return HELD;
     }
 
     /** Returns false if this replica has ceased to lead. */
