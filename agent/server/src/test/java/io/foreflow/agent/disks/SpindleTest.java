@@ -1,9 +1,10 @@
 package io.foreflow.agent.disks;
 
+import static io.foreflow.agent.disks.Spindle.bringUp;
+import static io.foreflow.agent.disks.Spindle.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.nio.file.ExtendedOpenOption;
 import io.foreflow.agent.scheduler.cost.DiskCost;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The monitor and its probes on a real kernel, with ext4 on a lab/spindle that denies rotating. */
 @Tag("long")
 class SpindleTest {
-    private static final String SPINDLE = "../../lab/spindle";
     private static final int FILES = 8;
     private static final int FILE_BYTES = 32 << 20;
     private static final int READ_BYTES = 128 << 10;
@@ -167,12 +167,6 @@ class SpindleTest {
         return Arrays.stream(bySecond).average().orElseThrow();
     }
 
-    private static void bringUp(Path spindle) throws IOException, InterruptedException {
-        assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "needs root and loop devices");
-        run("make", "-s", "-C", SPINDLE);
-        run(SPINDLE + "/device.sh", "up", spindle.toString(), "512M");
-    }
-
     private static void fill(Path spindle) throws IOException, InterruptedException {
         for (int file = 0; file < FILES; file++) {
             Files.createDirectories(fileOf(spindle, file).resolveSibling(""));
@@ -187,9 +181,7 @@ class SpindleTest {
         readers.shutdown();
         readers.awaitTermination(1, TimeUnit.MINUTES);
         for (Path spindle : spindles) {
-            if (Files.exists(spindle.resolve("pid"))) {
-                run(SPINDLE + "/device.sh", "down", spindle.toString());
-            }
+            Spindle.bringDown(spindle);
         }
     }
 
@@ -218,13 +210,5 @@ class SpindleTest {
 
     private void setSpeed(double share) throws IOException {
         Files.writeString(home.resolve("speed"), share + "\n");
-    }
-
-    private static void run(String... command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(command)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
-        assertThat(process.waitFor()).as(String.join(" ", command)).isZero();
     }
 }

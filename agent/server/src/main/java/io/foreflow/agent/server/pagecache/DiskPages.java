@@ -177,15 +177,31 @@ final class DiskPages {
 
     private long awaitPages(Path path, long start, long end, long deviceBytes) {
         return with(path, file -> {
-            // Activating would read what has been evicted meanwhile, 64 kB at a time.
-            droppable.startReading(file, start, end, device().pieceBytes());
-            if (Kernel.activate(file, start, end)) {
+            if (activateInPieces(file, start, end)) {
                 return deviceBytes;
             }
             // Linux keeps the pages of a read that failed, and would read them again one at a time.
             droppable.drop(file, start & -Kernel.PAGE_BYTES, end);
             return -1;
         });
+    }
+
+    /**
+     * While one piece waits for a slow disk, the kernel may evict any other that is not yet active. Activating would read that
+     * again 64 kB at a time, so each piece is asked for just before, and is made active before the next is waited for.
+     */
+    private boolean activateInPieces(RegularFile file, long start, long end) {
+        long pieceBytes = device().pieceBytes();
+        for (long from = start, to; from < end; from = to) {
+            to = Math.min(end, (from & -Kernel.PAGE_BYTES) + pieceBytes);
+            if (droppable.startReading(file, from, to, pieceBytes) > 0) {
+                droppable.startReading(file, to, end, pieceBytes);
+            }
+            if (!Kernel.activate(file, from, to)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns what the work does, or -1 if the file cannot be opened. */
