@@ -22,8 +22,29 @@ final class LinkFaults {
     /** The counters show a dead link within this time. */
     private static final long NOTICED_MILLIS = 5000;
 
-    /** @param capacityShare the estimate of what it can carry, over its nominal rate; 0 if it is down */
-    record Fault(int rack, String link, double capacityShare, long fromMillis, long toMillis) {
+    /**
+     * @param capacityShare the latest estimate of what it can carry, over its nominal rate; 0 if it is down
+     * @param meanShare the mean of its {@code samples} estimates, which climb before it counts as sound again
+     */
+    record Fault(
+            int rack,
+            String link,
+            double capacityShare,
+            double meanShare,
+            int samples,
+            long fromMillis,
+            long toMillis) {
+        Fault goingOn(double share, long nowMillis) {
+            return new Fault(
+                    rack,
+                    link,
+                    share,
+                    (meanShare * samples + share) / (samples + 1),
+                    samples + 1,
+                    fromMillis,
+                    nowMillis);
+        }
+
         boolean isDown() {
             return capacityShare == 0;
         }
@@ -59,7 +80,9 @@ final class LinkFaults {
                     Fault before = earlier.remove(link);
                     current.put(
                             link,
-                            new Fault(rack, link, share, before == null ? nowMillis : before.fromMillis, nowMillis));
+                            before == null
+                                    ? new Fault(rack, link, share, share, 1, nowMillis, nowMillis)
+                                    : before.goingOn(share, nowMillis));
                     down += share == 0 ? 1 : 0;
                 }
             }
@@ -103,7 +126,7 @@ final class LinkFaults {
         return Stream.concat(ended.stream(), current.values().stream())
                 .map(fault -> new Slowdowns.Fault(
                         Slowdown.newBuilder().setUplink(fault.link).build(),
-                        fault.capacityShare,
+                        fault.meanShare,
                         fault.fromMillis + aheadMillis,
                         fault.toMillis + aheadMillis,
                         hosts -> hosts.stream()

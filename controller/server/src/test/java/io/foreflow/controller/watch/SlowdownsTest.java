@@ -1,26 +1,23 @@
 package io.foreflow.controller.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
-import io.foreflow.common.model.NodeId;
-import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.status.StatusServer;
-import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.PlanView;
-import io.foreflow.controller.planner.Planner;
-import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.controller.planner.PlanView.LinkView;
+import io.foreflow.controller.planner.PlanView.RackView;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Nights;
 import io.foreflow.controller.planner.jobs.RunLog;
+import io.foreflow.controller.planner.jobs.Slowdowns;
 import io.foreflow.wire.AgentReport;
-import io.foreflow.wire.Counters;
 import io.foreflow.wire.DiskFaultReport;
 import io.foreflow.wire.DiskVerdict;
 import io.foreflow.wire.JobRun;
-import io.foreflow.wire.PortCounters;
 import io.foreflow.wire.ShuffleReport;
 import io.foreflow.wire.Slowdown;
 import java.time.Duration;
@@ -28,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** From agents' reports and switches' counters to the runs that a leader stores. */
@@ -40,7 +38,7 @@ class SlowdownsTest {
 
     @Test
     void runIsStoredWithTheFaultsOfItsOwnHostsAndRacks() {
-        Optional<PlanView> view = Optional.of(planWithADeadUplinkOfRackOne());
+        Optional<PlanView> view = Optional.of(planWithUplinkAt(0.25));
         try (StatusServer server = new StatusServer();
                 Watch watch = new Watch(
                         server,
@@ -60,7 +58,7 @@ class SlowdownsTest {
                             .build(),
                     0);
             watch.reported(reportOf("on-sound-host").build(), 1);
-            watch.reported(reportOf("behind-dead-link").build(), 2);
+            watch.reported(reportOf("behind-weak-link").build(), 2);
 
             await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
                 assertThat(slowdownsOf("on-slow-disk"))
@@ -68,12 +66,25 @@ class SlowdownsTest {
                                 .setDisk("/data/1 (sdb) on h0")
                                 .setSeconds(75)
                                 .build());
-                assertThat(slowdownsOf("behind-dead-link"))
+                assertThat(slowdownsOf("behind-weak-link"))
                         .extracting(Slowdown::getUplink)
                         .containsExactly("rack1/spine0");
             });
             assertThat(slowdownsOf("on-sound-host")).isEmpty();
         }
+    }
+
+    @Test
+    void uplinkWhoseEstimateClimbedBackCountsAtItsMeanSpeed() {
+        LinkFaults links = new LinkFaults();
+        IntStream.rangeClosed(0, 9).forEach(second -> links.take(planWithUplinkAt(0.2), 1000L * second));
+        links.take(planWithUplinkAt(0.7), 10_000);
+        links.take(planWithUplinkAt(1), 11_000);
+
+        assertThat(links.asSlowdowns(TOPOLOGY, 0)
+                        .mapToDouble(Slowdowns.Fault::speedShare)
+                        .sum())
+                .isCloseTo(0.25, within(0.01));
     }
 
     /** Of a run of 100 s that has just ended. */
@@ -95,21 +106,13 @@ class SlowdownsTest {
                         .setOutputs(1));
     }
 
-    private static PlanView planWithADeadUplinkOfRackOne() {
-        Planner planner = new ClusterPlanner(PlannerSettings.DEFAULT, TOPOLOGY);
-        IntStream.range(0, 4).forEach(host -> planner.joined(new NodeId(Role.AGENT, host), 0));
-        NodeId spine = new NodeId(Role.SPINE, 0);
-        planner.joined(spine, 0);
-        for (long second = 0; second < 2; second++) {
-            planner.counted(
-                    spine,
-                    Counters.newBuilder()
-                            .setSampledNanos(second * 1_000_000_000)
-                            .addPorts(PortCounters.newBuilder().setUp(true))
-                            .addPorts(PortCounters.newBuilder().setUp(false))
-                            .build(),
-                    0);
-        }
-        return planner.view(0);
+    /** The uplink from rack 1 to spine 0 has that share of its capacity. */
+    private static PlanView planWithUplinkAt(double share) {
+        LinkView sound = new LinkView(true, 1, 1, 0, 0, 0.5);
+        LinkView weak = new LinkView(true, 1, share, 0, 0, 0.5);
+        List<RackView> racks = Stream.of(sound, weak)
+                .map(up -> new RackView(0, 0, 0, List.of(up, sound), List.of(sound, sound)))
+                .toList();
+        return new PlanView(0, 0, 0, 0, 0, racks, List.of(), List.of(), List.of(), List.of());
     }
 }
