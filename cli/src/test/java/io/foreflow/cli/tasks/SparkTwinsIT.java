@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.foreflow.cli.Programs;
 import io.foreflow.hook.protocol.TaskHooks;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
@@ -347,6 +348,27 @@ class SparkTwinsIT {
         files = open(new NewFiles(cluster.disks.stream()
                 .map(disk -> Path.of("/proc/" + holder.pid() + "/root" + disk))
                 .toList()));
+    }
+
+    /** Ext4 writes a file as it is closed if it has been truncated, even from nothing. */
+    @ParameterizedTest
+    @MethodSource(BOTH)
+    void steeredMapsDoNotTruncateTheirNewIndexes(Spark spark) throws Exception {
+        assumeTrue(Programs.find("strace").isPresent() || System.getenv("CI") != null, "needs strace");
+        cluster = open(new Standalone(spark));
+        Path trace = cluster.sandbox.directory("trace").resolve("openings");
+        cluster.start(
+                List.of("strace", "-DD", "-f", "--seccomp-bpf", "-e", "trace=openat", "-A", "-o", trace.toString()));
+        adviser = open(new Adviser(cluster.hookDirectory, cluster.disks));
+        adviser.avoid(1);
+
+        cluster.submit().digest(small);
+
+        assertThat(Files.readAllLines(trace))
+                .filteredOn(
+                        line -> line.matches(".*/shuffle_[^/]*\\.(index|checksum)[^/]*O_WRONLY.*O_(APPEND|TRUNC).*"))
+                .hasSizeGreaterThanOrEqualTo(120)
+                .noneMatch(line -> line.contains("O_TRUNC"));
     }
 
     private void start(Spark spark) throws IOException {

@@ -130,6 +130,35 @@ final class Patches {
         }
     }
 
+    /** In an executor, where a map output's index or its checksums are opened for writing. */
+    static final class IndexOpening extends Patch {
+        IndexOpening() {
+            super("org/apache/spark/shuffle/IndexShuffleBlockResolver", SPARK, SparkFiles.class);
+        }
+
+        @Override
+        @Nullable
+        MethodVisitor change(String method, String type, MethodVisitor code) {
+            if (!method.equals("writeMetadataFile")) {
+                return null;
+            }
+            return new MethodVisitor(ASM9, code) {
+                @Override
+                public void visitMethodInsn(int opcode, String of, String name, String called, boolean isInterface) {
+                    if (of.equals("java/io/FileOutputStream")
+                            && name.equals("<init>")
+                            && called.equals("(Ljava/io/File;)V")) {
+                        mv.visitInsn(DUP);
+                        call(mv, "appendsTo", "(Ljava/io/File;)Z");
+                        super.visitMethodInsn(opcode, of, name, "(Ljava/io/File;Z)V", isInterface);
+                    } else {
+                        super.visitMethodInsn(opcode, of, name, called, isInterface);
+                    }
+                }
+            };
+        }
+    }
+
     /** In a task of MapReduce or Tez, where the allocator has drawn a directory and is about to try it. */
     static final class LocalDirectory extends Patch {
         private static final String PATH = "org/apache/hadoop/fs/Path";

@@ -1,6 +1,7 @@
 package io.foreflow.hook.tasks;
 
 import io.foreflow.hook.steering.DiskChooser;
+import java.io.File;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,20 @@ public final class SparkFiles {
         } catch (Throwable e) {
             TaskHook.explain(e);
             return drawn;
+        }
+    }
+
+    /**
+     * Whether to open an index for appending, which gives an empty file the same bytes. Spark would truncate the file that it has
+     * just made. Ext4 takes that for a program replacing a file, and writes it as it is closed: the task waits for the disk's queue,
+     * and the disk seeks for a few kB. See journal/what-writes-wait-for.md.
+     */
+    public static boolean appendsTo(File index) {
+        try {
+            return TaskHook.chooser() != null && index.length() == 0;
+        } catch (Throwable e) {
+            TaskHook.explain(e);
+            return false;
         }
     }
 
