@@ -90,7 +90,7 @@ class Agents:
             racks[options.master] = 0
         hosts = [{"name": name, "address": socket.gethostbyname(name), "rack": rack} for name, rack in racks.items()]
         links = {"uplink": "10Gbit/s"}
-        if options.fabric:
+        if options.fabric and options.fabric.spines:
             network = options.fabric.network
             links = {"spines": network.spines, "marks": "paths" if self.run.contender.has_controller else "none",
                      "nic": f"{network.nic_mbit_s:g}Mbit/s", "uplink": f"{network.uplink_mbit_s:g}Mbit/s"}

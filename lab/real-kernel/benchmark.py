@@ -20,6 +20,7 @@ from fabric import Fabric
 from memory import Allowances, kill_descendants
 from programs import CORES
 from races import parse_race
+from switch import Switch
 
 SCRATCH_MARK = ".foreflow-scratch"
 SITE_SCALE, FLAT_SCALE = 6, 8
@@ -78,7 +79,8 @@ def parse_options():
     options.cores = options.rig_cores = None  # Those of this host's programs and of its spindles, if not all.
     options.allowances = Allowances(options.workers if options.hosts else [options.name])
     site = options.conditions
-    options.fabric = site and Fabric(site, options.master, options.workers, is_spread=not options.hosts)
+    network = Fabric if site and site.network.spines else Switch
+    options.fabric = site and network(site, options.master, options.workers, is_spread=not options.hosts)
     options.racks = dict(zip(options.workers, options.fabric.racks)) if site else {}
     return options
 

@@ -76,7 +76,7 @@ def night_bounds_s(record, moved_bytes):
     def ends_s(jobs, from_s):
         demands = {"disks": (on_disk * sum(needed_bytes(jobs, record["replicas"])), capacities.disks),
                    "cores": (total(jobs, "cpu_ms") / 1000, capacities.cores)}
-        if capacities.site:
+        if capacities.site and capacities.site["network"]["spines"]:
             demands["uplinks"] = crossing_bytes(jobs, record), capacities.uplinks
         return {"uplinks": 0} | {name: capacities.done_at(*demand, from_s) for name, demand in demands.items()}
 

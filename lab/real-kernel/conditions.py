@@ -9,8 +9,9 @@ from yaml_file import REQUIRED, Mistake, number, whole
 
 SHIPPED = Path(__file__).resolve().parent / "conditions"
 # What kit.sh makes certificates for.
-HOSTS_MAX, RACKS_MAX, SPINES_MAX = 32, 16, 16
+HOSTS_MAX, RACKS_MAX, SPINES_MAX = 32, 16, 8
 CONTROLLERS_MAX = 3
+RATE_MAX_MBIT_S = 400_000
 DAY_S = 86400
 ALL = "all"
 # The ranges that lab/spindle takes. Its rate is the file's mb_s.
@@ -38,7 +39,7 @@ class Host:
 class Network:
     spines: int
     nic_mbit_s: float
-    uplink_mbit_s: float
+    uplink_mbit_s: float | None  # None with no spines.
 
 
 @dataclass(frozen=True)
@@ -141,8 +142,11 @@ def read_hosts(value):
 
 
 def read_network(value):
-    rate = number(1, 400_000)
-    return Network(**value.section(spines=whole(1, SPINES_MAX), nic_mbit_s=rate, uplink_mbit_s=rate))
+    network = Network(**value.section(spines=whole(0, SPINES_MAX), nic_mbit_s=number(1, RATE_MAX_MBIT_S),
+                                      uplink_mbit_s=number(1, RATE_MAX_MBIT_S, None)))
+    if bool(network.spines) != bool(network.uplink_mbit_s):
+        value.fail("give uplink_mbit_s if there are spines, and only then")
+    return network
 
 
 def read_event(value, cluster):
@@ -166,6 +170,8 @@ def read_event(value, cluster):
     if "kind" not in value.entries():
         value.fail(f"an event needs a kind: {', '.join(kinds)}")
     kind = value.entries()["kind"][1].choice(kinds)
+    if kind == "weak-uplink" and not cluster.network.spines:
+        value.fail("a network with no spines has no uplink")
     value.name = f"an event of kind {kind}"
     event = Event(**value.section(kind=(yaml_file.Value.text, REQUIRED), at_s=number(0, DAY_S), **kinds[kind]))
 

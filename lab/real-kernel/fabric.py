@@ -59,9 +59,9 @@ def tunnel_mtu(remote):
         return min(SEGMENT_BYTES, probe.getsockopt(socket.IPPROTO_IP, ip_mtu) - TUNNEL_HEADER_BYTES)
 
 
-def tunnel(namespace, name, number, remote):
+def tunnel(namespace, name, number, remote, mtu):
     """The device is only in the namespace. Its packets cross the machine's own network."""
-    add = (f"ip link add name {name} mtu {tunnel_mtu(remote)} netns {namespace} type vxlan id {1 + number}"
+    add = (f"ip link add name {name} mtu {mtu} netns {namespace} type vxlan id {1 + number}"
            f" remote {remote} dstport {TUNNEL_PORT}")
     # A killed command's tunnel lasts until the kernel has freed its namespace.
     await_true(lambda: subprocess.run(add.split()).returncode == 0, "a tunnel to be made")
@@ -154,10 +154,13 @@ class Fabric:
         """The sockets of killed programs keep a namespace for two minutes, and its tunnels would block the next."""
         # The last meeting's answers may still be on their way.
         time.sleep(1)
+        for namespace, device in self.own_ports(name):
+            shell(f"ip link delete dev {device}", namespace)
+
+    def own_ports(self, name):
+        """One end of each cable that this host's machine has."""
         here = [name, *self.kept_by(name)]
-        for ends in self.cables():
-            for namespace, device in [end for end in ends if end[0] in here][:1]:
-                shell(f"ip link delete dev {device}", namespace)
+        return [end for ends in self.cables() for end in [end for end in ends if end[0] in here][:1]]
 
     def build(self, here, mtu, machines):
         """Makes the namespaces that are `here`. `machines` has the address at which each of the others is."""
@@ -171,7 +174,7 @@ class Fabric:
                 peer = f"peer name {far_port} mtu {mtu} netns {far}"
                 shell(f"ip -n {near} link add name {near_port} mtu {mtu} type veth {peer}")
             elif near in here:
-                tunnel(near, near_port, number, machines[far])
+                tunnel(near, near_port, number, machines[far], mtu)
         for name in here:
             shell("\n".join(self.routes(name)), name)
 

@@ -57,10 +57,10 @@ if [ ! -d java ]; then
     cp -rL "$(dirname "$(realpath "$(command -v javac)")")/.." java 2> /dev/null || test -x java/bin/java
     rm -r java/jmods
 fi
-if [ ! -e certs/spine15.pem ]; then
+if [ ! -e certs/agent32.pem ]; then
     rm -rf certs
     # Certificates depend only on the numbers of hosts, racks and spines.
-    printf 'uplink: 10Gbit/s\nspines: 16\nhosts:\n' > hosts.yaml
+    printf 'uplink: 10Gbit/s\nspines: 8\nhosts:\n' > hosts.yaml
     for host in $(seq $hosts_max); do
         echo "  - {name: h$host, address: 192.0.2.$host, rack: $(((host - 1) % 16))}" >> hosts.yaml
     done

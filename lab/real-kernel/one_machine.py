@@ -8,8 +8,9 @@ import sys
 from multiprocessing.connection import wait
 
 import namespaces
-from namespaces import NEW_MOUNTS, NEW_NAME, NEW_NETWORK, call, shell
+from namespaces import NEW_MOUNTS, NEW_NAME, NEW_NETWORK, call
 from programs import CORES
+from switch import bridge, flat_addresses
 
 # For the spindles and the benchmark itself, which must not take a host's time.
 RIG_CORES_MIN = 2
@@ -19,17 +20,8 @@ def names(workers):
     return "master", [f"worker{number}" for number in range(workers)]
 
 
-def bridge(addresses):
-    """With no file of conditions, all hosts are on one switch that has no limit."""
-    shell("ip link add switch up type bridge")
-    for host, address in addresses.items():
-        namespaces.add(host)
-        shell(f"ip link add name {host} up master switch mtu 9000 type veth peer name eth0 mtu 9000 netns {host}")
-        shell(f"ip address add {address}/24 dev eth0\nip link set eth0 up", host)
-
-
 def connect(hosts, options):
-    flat = {host: f"10.0.0.{number + 1}" for number, host in enumerate(hosts)}
+    flat = flat_addresses(hosts)
     namespaces.isolate(options.fabric.addresses if options.fabric else flat, options.scratch)
     call("unshare", NEW_NETWORK)
     if options.fabric:

@@ -66,17 +66,22 @@ def name_work(record):
     return " under ".join(filter(None, [record["work"], conditions_of(record)]))
 
 
-def list_site(record, seconds):
-    each = ("/".join(f"{disk['busy_s'] / seconds:.0%}" for disk in host["disks"]) for host in record["hosts"])
-    free = min(sample.get("least_free", 1) for host in record["hosts"] for sample in host["samples"])
-    yield f"\n  each disk busy: {' '.join(each)}; the fullest had {free:.0%} free"
+def describe_uplinks(record, seconds):
     uplinks = record["uplinks"]
     full_bytes = record["conditions"]["network"]["uplink_mbit_s"] * 1e6 / 8 * seconds
     sent = [size for name, size in uplinks.items() if ">" in name]
     # Each byte goes up one link and down another.
     crossed = max(1, sum(sent) / 2)
-    yield (f"\n  uplinks carried {crossed / 1e9:.1f} GB, {uplinks['steered_bytes'] / crossed:.0%} of it steered, at"
-           f" {min(sent) / full_bytes:.0%} to {max(sent) / full_bytes:.0%} of their rate; {uplinks['drops']} drops")
+    return (f"\n  uplinks carried {crossed / 1e9:.1f} GB, {uplinks['steered_bytes'] / crossed:.0%} of it steered, at"
+            f" {min(sent) / full_bytes:.0%} to {max(sent) / full_bytes:.0%} of their rate; {uplinks['drops']} drops")
+
+
+def list_site(record, seconds):
+    each = ("/".join(f"{disk['busy_s'] / seconds:.0%}" for disk in host["disks"]) for host in record["hosts"])
+    free = min(sample.get("least_free", 1) for host in record["hosts"] for sample in host["samples"])
+    yield f"\n  each disk busy: {' '.join(each)}; the fullest had {free:.0%} free"
+    if record["uplinks"]:
+        yield describe_uplinks(record, seconds)
     for planned in record["planned_events"]:
         has_happened = any(planned.items() <= event.items() for event in record["events"])
         yield f"\n  {Event(**planned)}{'' if has_happened else ' did not happen, since the run was over'}"

@@ -1,8 +1,8 @@
 # 32 hosts like those of `healthy`, in 16 racks, with three controllers. It is for separate machines.
-# Each spine is kept by one machine, so there are as many as racks, and the uplinks are not oversubscribed.
+# One switch joins them, since their small packets are too many for machines that also forward them as routers.
 replicas: 3
 controllers: 3
-network: {spines: 16, nic_mbit_s: 2000, uplink_mbit_s: 333}
+network: {spines: 0, nic_mbit_s: 2000}
 hosts:
   - &reading_ahead {rack: 0, memory_mb: 800, disks: [{count: 3, mb_s: 60}]}
   - &collapsing {rack: 0, memory_mb: 800, disks: [{count: 3, mb_s: 60, firmware: {stream_ahead_kb: 0}}]}

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import fabric
 import namespaces
-import one_machine
 from conditions import find, load
 from disks import difference
 from routers import Routers
+from switch import Switch, bridge
 
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
 ENVIRONMENT = {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin", "PYTHONPATH": str(Path(fabric.__file__).parent)}
@@ -69,19 +69,19 @@ def observe(scratch):
     return seen | {"returned": connect_to_closed_port("worker3")}
 
 
-def observe_three_machines(scratch):
+def observe_three_machines(scratch, kind=fabric.Fabric):
     """Each machine is a namespace on a bridge, and joins the fabric in a process of its own."""
     machines = {"master": "192.0.2.1", "worker0": "192.0.2.2", "worker1": "192.0.2.3"}
     site = load(find("healthy"))
     site = replace(site, hosts=site.hosts[1:3], network=replace(site.network, spines=2))
     namespaces.isolate(machines, scratch)
-    one_machine.bridge(machines)
+    bridge(machines)
     context = multiprocessing.get_context("fork")
     everyone, seen = context.Barrier(len(machines), timeout=60), context.SimpleQueue()
 
     def play(name):
         namespaces.enter(name)
-        network = fabric.Fabric(site, "master", ["worker0", "worker1"], is_spread=True)
+        network = kind(site, "master", ["worker0", "worker1"], is_spread=True)
         (scratch / name).mkdir()
         network.join(name, scratch / name)
         routers = Routers(network, name)
@@ -102,6 +102,10 @@ def observe_three_machines(scratch):
     return dict(seen.get() for player in players if not player.exitcode)
 
 
+def observe_a_switch(scratch):
+    return observe_three_machines(scratch, Switch)
+
+
 def run_apart(observation):
     with tempfile.TemporaryDirectory() as scratch:
         command = [*UNSHARE, sys.executable, "-B", __file__, observation.__name__, scratch]
@@ -119,6 +123,9 @@ class FabricTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.seen = run_apart(observe)
+
+    def test_on_separate_machines_a_switch_connects_hosts_with_no_router(self):
+        self.assertEqual(run_apart(observe_a_switch), {"master": {}, "worker0": {}, "worker1": {}})
 
     def test_on_separate_machines_each_counts_the_routers_that_it_keeps(self):
         used = {machine: {link for link, size in counters.items() if ">" in link and size > 1000}
@@ -146,11 +153,11 @@ class FabricTest(unittest.TestCase):
 
 
 class KeepersTest(unittest.TestCase):
-    def test_no_machine_of_32_keeps_two_routers_and_each_leaf_is_in_its_rack(self):
-        workers = [f"worker{number}" for number in range(32)]
-        keepers = fabric.Fabric(load(find("32-hosts")), "master", workers, is_spread=True).keepers
-        self.assertCountEqual(keepers.values(), workers)
-        self.assertEqual([keepers[f"leaf{rack}"] for rack in range(16)], workers[::2])
+    def test_no_machine_of_the_site_keeps_two_routers_and_each_leaf_is_in_its_rack(self):
+        workers = [f"worker{number}" for number in range(6)]
+        keepers = fabric.Fabric(load(find("healthy")), "master", workers, is_spread=True).keepers
+        self.assertCountEqual(keepers.values(), ["master", *workers])
+        self.assertEqual([keepers[f"leaf{rack}"] for rack in range(3)], workers[::2])
 
 
 if __name__ == "__main__":
