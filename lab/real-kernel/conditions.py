@@ -164,6 +164,7 @@ def read_event(value, cluster):
         "weak-uplink": lasting | uplink | speed,
         "neighbour": on_host | lasting | {"cores": whole(0, 64, 0), "memory_mb": whole(0, 999_999, 0)},
         "killed-executor": on_host,
+        "killed-agent": on_host | lasting,
         "killed-leader": {},
         "crash": on_host | lasting,
     } | dict.fromkeys(BACKGROUND, on_host | lasting | {"mb_s": number(0.1, 3000)})

@@ -49,6 +49,7 @@ class Host:
         # It guards what follows, since each event has a thread.
         self.lock = threading.Lock()
         self.servers = []
+        self.agent = None  # One of those, if the contender has agents.
         self.crashes = 0  # Those that now hold.
         self.silence = ExitStack()
         self.is_down = self.has_returned = False
@@ -72,7 +73,8 @@ class Host:
             return self.speeds[event.disk].lowered(event.speed)
         if event.kind in BACKGROUND:
             return self.background(event)
-        others = {"neighbour": self.neighbour, "killed-executor": self.kill_executor, "crash": self.crash}
+        others = {"neighbour": self.neighbour, "killed-executor": self.kill_executor, "killed-agent": self.kill_agent,
+                  "crash": self.crash}
         return others[event.kind](event)
 
     @contextmanager
@@ -102,6 +104,22 @@ class Host:
             if executors:
                 os.kill(executors[event.executor % len(executors)], signal.SIGKILL)
         yield
+
+    @contextmanager
+    def kill_agent(self, _):
+        """A host that returns meanwhile does so without it."""
+        agents = [self.agent] if self.agent else []
+        with self.lock:
+            for agent in agents:
+                self.servers.remove(agent)
+                agent.stop()
+        yield
+        with self.lock:
+            for agent in agents:
+                self.servers.append(agent)
+                if not self.is_down:
+                    self.has_returned = True
+                    agent.start()
 
     @contextmanager
     def crash(self, _):

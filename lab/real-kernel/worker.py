@@ -122,7 +122,7 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables, tabl
         disks.sync()
         disks.limit(is_timed=True)
     if run.contender.has_agents:
-        sampler.agent = start(agents.agent, meminfo if options.hosts else None)
+        sampler.agent = host.agent = start(agents.agent, meminfo if options.hosts else None)
     servers.append(start(spark.worker, slots(run.work)))
     spark.await_worker()
     if sampler.agent:

@@ -43,6 +43,15 @@ class HostTest(unittest.TestCase):
             self.host.over.set()
         self.assertEqual((self.is_running(), self.host.is_down), (False, True))
 
+    def test_a_killed_agent_stays_away_until_its_event_ends_though_its_host_returns(self):
+        self.host.agent = self.server
+        with self.host.impose(Event("killed-agent", 0)):
+            self.assertFalse(self.is_running())
+            with self.host.impose(CRASH):
+                pass
+            self.assertFalse(self.is_running())
+        self.assertTrue(self.is_running())
+
     def test_background_traffic_that_is_due_during_a_crash_begins_when_the_host_returns(self):
         with self.host.impose(CRASH):
             self.stack.enter_context(self.host.impose(Event("hdfs-read", 0, mb_s=1)))
