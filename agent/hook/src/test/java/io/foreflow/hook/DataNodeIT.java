@@ -9,11 +9,14 @@ import io.foreflow.hook.protocol.Events.Reason;
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.MockAgent.Event;
+import io.foreflow.hook.rig.SmallHdfsClient;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -62,6 +65,50 @@ class DataNodeIT extends OnHost {
         assertThat(abandoned.get()).isEqualTo("right");
         agent.awaitHeard("disconnected", 2);
         assertThat(agent.heard("stoodAside")).isEmpty();
+    }
+
+    /** The DataNode would fetch the rest from the disk by itself, out of turn. */
+    @Test
+    void noPacketReachesIntoAChunkThatIsHeld() throws Exception {
+        host.startHdfs("write", "range:1001:5000000");
+        MockAgent agent = host.agent(LONG, LONG);
+        Path block = Path.of(write(agent).file);
+        byte[] bytes = Files.readAllBytes(block);
+        Future<String> read = step();
+        long stream = agent.awaitHeard("asked", 1).get(0).number(0);
+
+        try (RandomAccessFile file = new RandomAccessFile(block.toFile(), "rw")) {
+            int heldFrom = 1001 + BlockCall.CHUNK_BYTES;
+            // Linux would clear the rest of the last page, which the socket may still hold.
+            int cut = (heldFrom + 4095) / 4096 * 4096;
+            file.setLength(cut);
+            agent.orders().release(stream, 0);
+            agent.awaitHeard("asked", 2);
+            file.seek(cut);
+            file.write(bytes, cut, bytes.length - cut);
+        }
+        agent.orders().release(stream, Orders.ALL);
+
+        assertThat(read.get()).isEqualTo("right");
+        assertThat(agent.heard("opened")).hasSize(1);
+    }
+
+    /** Otherwise a cold block's reader would wait for the disk twice. */
+    @Test
+    void theAgentHearsOfAReadBeforeTheDataNodeReadsTheHeadOfItsChecksums() throws Exception {
+        host.startHdfs("write");
+        MockAgent agent = host.agent(LONG, LONG);
+        BlockCall block = write(agent);
+        byte[] noHeader = new byte[100];
+        Arrays.fill(noHeader, (byte) -1);
+        Files.write(Path.of(block.checksumFile), noHeader);
+
+        assertThat(SmallHdfsClient.take(host.port(), "/table", "range:0:5000000"))
+                .contains("Exception");
+
+        assertThat(BlockCall.decode(agent.awaitHeard("opened", 1).get(0).call()).file)
+                .isEqualTo(block.file);
+        agent.awaitHeard("disconnected", 1);
     }
 
     @Test

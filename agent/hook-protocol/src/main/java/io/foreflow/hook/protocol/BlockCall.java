@@ -70,6 +70,14 @@ public final class BlockCall {
         return bytes.toByteArray();
     }
 
+    /**
+     * An agent loads all from here on for the first read of it. Parquet and ORC are read from the end backwards: the footer's
+     * length, the footer, and then indexes. A file of up to 1 MB comes whole, which takes less time than a second seek.
+     */
+    public static long footerStart(long fileBytes) {
+        return fileBytes <= 1 << 20 ? 0 : fileBytes - (64 << 10);
+    }
+
     public int chunks() {
         return chunkAt(end - 1) + 1;
     }

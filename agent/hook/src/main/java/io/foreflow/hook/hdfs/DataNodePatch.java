@@ -63,6 +63,8 @@ public final class DataNodePatch extends ClassVisitor {
         String method = (access & ACC_STATIC) == 0 ? owner + "." + name + type : "";
         if (method.startsWith(CONNECTION + ".readBlock" + TAKES_READ)) {
             return new AroundSender(code);
+        } else if (method.startsWith(SENDER + ".<init>(")) {
+            return new AtChecksums(code);
         } else if (method.startsWith(SENDER + ".manageOsCache(")) {
             return new AtReadAhead(code);
         } else if (method.startsWith(DATASET + ".finalizeReplica(")) {
@@ -110,15 +112,35 @@ public final class DataNodePatch extends ClassVisitor {
                 call(mv, "readEnds", "()V");
                 isMade = true;
             }
-            super.visitMethodInsn(opcode, of, name, type, isInterface);
-            if (of.equals(SENDER) && name.equals("<init>")) {
-                mv.visitInsn(DUP);
+            boolean makesSender = of.equals(SENDER) && name.equals("<init>");
+            if (makesSender) {
                 pushField(mv, "datanode", "L" + NODE + ";");
                 mv.visitVarInsn(ALOAD, 3);
                 mv.visitVarInsn(LLOAD, 4);
                 mv.visitVarInsn(LLOAD, 6);
-                call(mv, "readBegins", "(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/String;JJ)V");
+                call(mv, "readComes", "(Ljava/lang/Object;Ljava/lang/String;JJ)V");
+            }
+            super.visitMethodInsn(opcode, of, name, type, isInterface);
+            if (makesSender) {
+                mv.visitInsn(DUP);
+                call(mv, "readBegins", "(Ljava/lang/Object;)V");
                 hasBegun = true;
+            }
+        }
+    }
+
+    /** A sender has found its replica, and is about to wait for the disk to give it the head of the checksums. */
+    private static final class AtChecksums extends MethodVisitor {
+        AtChecksums(MethodVisitor code) {
+            super(ASM9, code);
+        }
+
+        @Override
+        public void visitMethodInsn(int opcode, String of, String name, String type, boolean isInterface) {
+            super.visitMethodInsn(opcode, of, name, type, isInterface);
+            if (name.equals("getMetaDataInputStream")) {
+                mv.visitVarInsn(ALOAD, 0);
+                call(mv, "replicaFound", "(Ljava/lang/Object;)V");
             }
         }
     }

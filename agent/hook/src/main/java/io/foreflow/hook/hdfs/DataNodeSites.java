@@ -10,12 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a patched DataNode calls. One thread serves a read from its beginning to its end. No exception leaves this class. */
 public final class DataNodeSites {
-    /**
-     * A shorter read, such as HBase's, has nothing to gain. One to the block's end may be a footer's, or a stream's that will
-     * stop anywhere, so there the client's wish for read-ahead decides.
-     */
-    private static final long LOOK_UP_BYTES = 128 << 10;
-
+    private static final RecentFooters FOOTERS = new RecentFooters();
+    private static final ThreadLocal<@Nullable Request> REQUEST = new ThreadLocal<>();
     private static final ThreadLocal<@Nullable GatedRead> READ = new ThreadLocal<>();
     private static final ThreadLocal<@Nullable Object> FINISHED = new ThreadLocal<>();
 
@@ -30,22 +26,48 @@ public final class DataNodeSites {
         chooser = DiskChooser.forVolumes(hookDirectory);
     }
 
-    public static void readBegins(Object sender, Object dataNode, String client, long offset, long length) {
+    /** The client's token has been checked. */
+    public static void readComes(Object dataNode, String client, long offset, long length) {
         readEnds();
         try {
-            Book known = requireNonNull(book);
             // Only a DataNode reads with no name. It is rebuilding an erasure-coded block, and gives a source up after
             // 5 s.
-            if (!client.isEmpty() && isScheduled(dataNode, known)) {
-                DataNodes nodes = DataNodes.like(dataNode);
-                BlockCall call = nodes.call(nodes.replicaOf(sender), offset, length, client);
+            if (!client.isEmpty() && isScheduled(dataNode, requireNonNull(book))) {
+                REQUEST.set(new Request(dataNode, client, offset, length));
+            }
+        } catch (Throwable e) {
+            giveUp(e);
+        }
+    }
+
+    /** Tells the agent, and does not wait. The disk then fetches the block's bytes along with the head of its checksums. */
+    public static void replicaFound(Object sender) {
+        try {
+            Request request = REQUEST.get();
+            if (request != null) {
+                REQUEST.remove();
+                DataNodes nodes = DataNodes.like(request.dataNode);
+                BlockCall call = nodes.call(nodes.replicaOf(sender), request.offset, request.length, request.client);
                 if (call != null
-                        && (call.end == call.fileBytes ? nodes.clientsReadAheadBytes(sender) : length)
-                                >= LOOK_UP_BYTES) {
-                    GatedRead read = new GatedRead(known, call);
+                        && FOOTERS.isWorthTelling(call, nodes.clientsReadAheadBytes(sender), System.nanoTime())) {
+                    GatedRead read = new GatedRead(requireNonNull(book), call);
                     READ.set(read);
-                    read.reach(offset);
+                    read.askForNextChunk();
                 }
+            }
+        } catch (Throwable e) {
+            giveUp(e);
+        }
+    }
+
+    /** Both of the block's files are open, so the read may be held. */
+    public static void readBegins(Object sender) {
+        // A sender that needs no checksums has not opened them.
+        replicaFound(sender);
+        try {
+            GatedRead read = READ.get();
+            if (read != null) {
+                read.awaitRelease();
             }
         } catch (Throwable e) {
             giveUp(e);
@@ -68,6 +90,7 @@ public final class DataNodeSites {
 
     public static void readEnds() {
         try {
+            REQUEST.remove();
             GatedRead read = READ.get();
             if (read != null) {
                 READ.remove();
@@ -137,6 +160,21 @@ public final class DataNodeSites {
             requireNonNull(book).complain(BlockCall.FRAMEWORK, "a block met " + cause);
         } catch (Throwable e) {
             // The DataNode would take an exception for a fault of its disk.
+        }
+    }
+
+    /** A read whose replica has yet to be found. */
+    private static final class Request {
+        final Object dataNode;
+        final String client;
+        final long offset;
+        final long length;
+
+        Request(Object dataNode, String client, long offset, long length) {
+            this.dataNode = dataNode;
+            this.client = client;
+            this.offset = offset;
+            this.length = length;
         }
     }
 }

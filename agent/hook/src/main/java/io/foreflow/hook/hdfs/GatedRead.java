@@ -12,6 +12,9 @@ final class GatedRead {
     /** What all the holds of one read may come to. It leaves the thread time to wake within 4 s. */
     private static final long PATIENCE_NANOS = 3_900_000_000L;
 
+    /** A DataNode rounds a read outwards, to whole checksums. So a chunk's first packet begins up to this far before it. */
+    private static final int ROUNDING_BYTES = 4095;
+
     private final BlockCall call;
     private final WaitingThread thread = new WaitingThread();
     private final Gate gate;
@@ -26,18 +29,26 @@ final class GatedRead {
         gate.opened(KEY, call.chunks(), call.encode());
     }
 
-    /** Returns when the DataNode may read at this offset. It rounds a read outwards, to whole checksums. */
+    /** Returns when the DataNode may send the packet at this offset. */
     void reach(long offset) throws InterruptedException {
-        while (asked <= call.chunkAt(Math.min(offset, call.end - 1))) {
-            isHeld = gate.holds(KEY, asked++, false, this);
-            wasHeld |= isHeld;
-            while (isHeld) {
-                long beganNanos = System.nanoTime();
-                thread.runNextTask(patienceNanos);
-                patienceNanos -= System.nanoTime() - beganNanos;
-                if (patienceNanos <= 0) {
-                    gate.holdNoMore();
-                }
+        while (asked <= call.chunkAt(Math.min(offset + ROUNDING_BYTES, call.end - 1))) {
+            askForNextChunk();
+            awaitRelease();
+        }
+    }
+
+    void askForNextChunk() {
+        isHeld = gate.holds(KEY, asked++, false, this);
+        wasHeld |= isHeld;
+    }
+
+    void awaitRelease() throws InterruptedException {
+        while (isHeld) {
+            long beganNanos = System.nanoTime();
+            thread.runNextTask(patienceNanos);
+            patienceNanos -= System.nanoTime() - beganNanos;
+            if (patienceNanos <= 0) {
+                gate.holdNoMore();
             }
         }
     }

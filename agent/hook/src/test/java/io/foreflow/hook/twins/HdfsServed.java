@@ -5,11 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.rig.Host;
 import io.foreflow.hook.rig.SmallHdfs;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
+import io.foreflow.hook.rig.SmallHdfsClient;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,15 +63,10 @@ final class HdfsServed implements Served {
     }
 
     private void take(String step) throws IOException {
-        try (Socket client = new Socket(InetAddress.getLoopbackAddress(), host.port())) {
-            DataOutputStream out = new DataOutputStream(client.getOutputStream());
-            out.writeUTF("/" + files);
-            out.writeUTF(step);
-            String outcome = new DataInputStream(client.getInputStream()).readUTF();
-            assertThat(outcome).as(step).isNotEqualTo("wrong");
-            if (!outcome.equals("right")) {
-                throw new IOException(outcome);
-            }
+        String outcome = SmallHdfsClient.take(host.port(), "/" + files, step);
+        assertThat(outcome).as(step).isNotEqualTo("wrong");
+        if (!outcome.equals("right")) {
+            throw new IOException(outcome);
         }
     }
 }

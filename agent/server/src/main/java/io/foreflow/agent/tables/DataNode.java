@@ -70,8 +70,7 @@ public final class DataNode {
             return;
         }
         if (chunk == read.asked++ && chunk < read.call.chunks() && tables.isActive()) {
-            // The first step has shown whether it needs the disk.
-            read.reach(chunk, chunk == 1 && read.isLong() ? WAITS_FOR_WRITES_MAX : 0);
+            read.disk.scans().reached(read, read.call.startOf(chunk), tables.timers.nanoTime());
         } else {
             read.letGo();
         }
@@ -167,9 +166,11 @@ public final class DataNode {
         int users = 1;
 
         long movedBytes = -1;
+        int waitsLeft = WAITS_FOR_WRITES_MAX;
+        boolean isWaitingForWrites;
 
         Read(long stream, String directory, BlockCall call, Tables.Disk disk, long heapBytes) {
-            super(call.file, call.fileBytes, call.start, call.end);
+            super(call.file, call.fileBytes, BlockCall.footerStart(call.fileBytes), call.start, call.end);
             this.stream = stream;
             this.directory = directory;
             this.call = call;
@@ -197,14 +198,21 @@ public final class DataNode {
         }
 
         /** What a task reads, it soon writes. So holding scans back is how the agent keeps unwritten pages from filling the cache. */
-        void reach(int chunk, int waitsLeft) {
-            if (reads.get(stream) != this || asked != chunk + 1) {
-                return;
-            } else if (waitsLeft > 0 && !isCached() && tables.areWritesBehind.getAsBoolean() && hasDiskMoved()) {
-                tables.timers.after(WAIT_FOR_WRITES_NANOS, () -> reach(chunk, waitsLeft - 1));
-            } else {
-                disk.scans().reached(this, call.startOf(chunk), tables.timers.nanoTime());
+        @Override
+        protected boolean isHeldBack() {
+            if (isWaitingForWrites) {
+                return true;
+            } else if (waitsLeft == 0 || !isLong() || !tables.areWritesBehind.getAsBoolean() || !hasDiskMoved()) {
+                waitsLeft = 0;
+                return false;
             }
+            waitsLeft--;
+            isWaitingForWrites = true;
+            tables.timers.after(WAIT_FOR_WRITES_NANOS, () -> {
+                isWaitingForWrites = false;
+                disk.scans().goOn(this, tables.timers.nanoTime());
+            });
+            return true;
         }
 
         /** The unwritten pages may be another disk's, which may hang. */

@@ -190,6 +190,21 @@ class DataNodeTest implements BlockDisk {
     }
 
     @Test
+    void aLongReadWhoseFooterNeededTheDiskWaitsForWritesBeforeItsFirstStep() throws IOException {
+        isDiskMoving = true;
+        areWritesBehind = true;
+        node.opened(3, call(DEVICE, 64 * MB - 8, 64 * MB));
+        node.asked(3, 0);
+        endLoad(64 << 10);
+        node.ended(3);
+
+        node.opened(1, call(DEVICE, 0, 30 * MB));
+        node.asked(1, 0);
+
+        assertOnlyAShortReadGoesForTwoSeconds();
+    }
+
+    @Test
     void aCachedReadWaitsForNoWrites() throws IOException {
         isDiskMoving = true;
 

@@ -17,11 +17,6 @@ public final class DiskScans {
 
     static final long SHORT_BYTES_MAX = 4 << 20;
 
-    /** Parquet and ORC are read from the end backwards: the footer's length, the footer, and then indexes. */
-    private static final long FOOTER_BYTES = 64 << 10;
-
-    /** A smaller file comes with its footer, since it takes less time than a second seek would. */
-    private static final long WHOLE_BYTES_MAX = 1 << 20;
     /** A stage has many tasks, so a read is taken for this part of what its job asks of the disk. */
     private static final int READS_PER_JOB = 8;
 
@@ -29,6 +24,7 @@ public final class DiskScans {
     private final long stepBytes;
     private final DiskQueue order;
     private final Sequences sequences = new Sequences();
+    private final ColdFiles coldFiles = new ColdFiles();
     private int turns;
 
     /** @param stepBytes readers can be stopped only at multiples of this from their start */
@@ -45,25 +41,25 @@ public final class DiskScans {
         freeBehind(scan);
         if (position == scan.start) {
             scan.isReadAgain = memory.wasDroppedInVain(scan);
-            long end = scan.isLong()
-                    ? position + stepBytes
-                    : scan.mayStopEarly() ? Math.min(scan.end, sureTo(scan)) : sequences.loadTo(scan);
-            long footer = scan.fileBytes <= WHOLE_BYTES_MAX ? 0 : scan.fileBytes - FOOTER_BYTES;
-            begin(new Run(scan, Math.min(position, footer), end, null));
+            if (!scan.isLong()) {
+                long end = scan.mayStopEarly() ? Math.min(scan.end, sureTo(scan)) : sequences.loadTo(scan);
+                begin(new Run(scan, Math.min(position, scan.footerStart), end, null));
+            } else if (!coldFiles.take(scan.file, nowNanos)) {
+                begin(new Run(scan, position, position + stepBytes, null));
+            }
         }
         goOn(scan, nowNanos);
     }
 
-    /** Linux tells only a file's owner what is cached. So a scan goes in short runs that take no turn, until one needs the disk. */
-    private void goOn(Scan scan, long nowNanos) {
+    /** A scan whose file is not known to be cold goes in short runs that take no turn, until one needs the disk. */
+    public void goOn(Scan scan, long nowNanos) {
         if (scan.isTrying || scan.position >= scan.end || !wantsRun(scan)) {
             return;
         } else if (scan.isCached) {
             leaveOrder(scan);
             long end = Math.min(Math.min(scan.end, sureTo(scan)), scan.begunTo + inSteps(SHORT_BYTES_MAX));
             begin(new Run(scan, scan.begunTo, end, null));
-        } else if (scan.waiting == null && scan.position > scan.start) {
-
+        } else if (scan.waiting == null && (scan.isLong() || scan.position > scan.start) && !scan.isHeldBack()) {
             long jobBytes = READS_PER_JOB * (Math.min(scan.end, sureTo(scan)) - scan.start);
             long crowdNanos = Math.max(0, turns++ - PROMPT_TURNS) * RUN_NANOS_MAX;
             scan.waiting = new Turn(scan);
@@ -80,7 +76,12 @@ public final class DiskScans {
 
     public void loadEnded(Run run, Load.Outcome outcome, long nowNanos) {
         run.outcome = outcome;
-        run.scan.isCached = outcome == Load.Outcome.WAS_CACHED;
+        // A turn's first slice may have been loaded for a dictionary, so only two in a row give the turn up.
+        run.scan.isCached = outcome == Load.Outcome.WAS_CACHED && (run.overtakes || run.scan.wasLastRunCached);
+        run.scan.wasLastRunCached = outcome == Load.Outcome.WAS_CACHED;
+        if (outcome == Load.Outcome.FROM_DISK && run.overtakes && !run.scan.isLong()) {
+            coldFiles.add(run.scan.file, nowNanos);
+        }
         run.scan.isTrying &= !run.overtakes;
 
         freeBehind(run.scan);

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 public abstract class Scan {
     final String file;
     final long fileBytes;
+
+    /** A read beyond this brings in all from here on. */
+    final long footerStart;
+
     final long start;
     final long end;
 
@@ -27,15 +31,18 @@ public abstract class Scan {
     /** Whether its pages stay, however crowded the cache is. */
     boolean isReadAgain;
 
-    /** Whether its latest run needed no disk. */
+    /** Whether it is taken to need no disk. */
     boolean isCached;
+
+    boolean wasLastRunCached;
 
     /** Whether a run that took no turn has yet to show that. */
     boolean isTrying;
 
-    protected Scan(String file, long fileBytes, long start, long end) {
+    protected Scan(String file, long fileBytes, long footerStart, long start, long end) {
         this.file = file;
         this.fileBytes = fileBytes;
+        this.footerStart = footerStart;
         this.start = start;
         this.end = end;
         position = start;
@@ -47,8 +54,9 @@ public abstract class Scan {
 
     protected abstract void drop(Run run);
 
-    public boolean isCached() {
-        return isCached;
+    /** Whether it is to ask for no turn at the disk yet. If so, {@link DiskScans#goOn} must follow, later. */
+    protected boolean isHeldBack() {
+        return false;
     }
 
     /** Whether it is sure to be read in runs. */

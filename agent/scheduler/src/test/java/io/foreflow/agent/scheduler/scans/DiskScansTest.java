@@ -41,7 +41,7 @@ class DiskScansTest {
         final List<Run> dropped = new ArrayList<>();
 
         Reader(String file, long start, long end) {
-            super(file, FILE, start, end);
+            super(file, FILE, FILE - (64 << 10), start, end);
             disk.reached(this, start, nowNanos++);
         }
 
@@ -176,6 +176,46 @@ class DiskScansTest {
         new Reader("a", 0, 60 * MB).miss();
 
         assertThat(read("b", 0, 60 * MB).loaded).noneMatch(run -> run.overtakes);
+    }
+
+    @Test
+    void aLongReadWhoseFooterNeededTheDiskTakesTheHeadOnlyInItsTurn() {
+        read("a", FILE - 8, FILE);
+
+        assertThat(read("a", 0, 60 * MB).loaded).isNotEmpty().noneMatch(run -> run.overtakes);
+    }
+
+    @Test
+    void aColdFooterCountsOnlyForTheNextLongReadWithinFiveSeconds() {
+        read("a", FILE - 8, FILE);
+        read("a", 0, 8 * MB);
+        assertThat(read("a", 0, 8 * MB).loaded.get(0).overtakes).isTrue();
+
+        read("b", FILE - 8, FILE);
+        nowNanos += 5_000_000_000L;
+        assertThat(read("b", 0, 8 * MB).loaded.get(0).overtakes).isTrue();
+    }
+
+    @Test
+    void aLongReadAsksForItsTurnWhileItsFirstStepIsOnItsWay() {
+        Reader reader = new Reader("a", 0, 60 * MB);
+
+        endLoad(0, Outcome.FROM_DISK);
+
+        assertThat(reader.position).isZero();
+        assertThat(loading).isNotEmpty().noneMatch(run -> run.overtakes);
+    }
+
+    @Test
+    void aTurnOutlastsOneCachedSliceButNotTwo() {
+        read("a", FILE - 8, FILE);
+        Reader reader = new Reader("a", 0, 60 * MB);
+
+        endLoad(0, Outcome.WAS_CACHED);
+        assertThat(reader.loaded).noneMatch(run -> run.overtakes);
+
+        endLoad(0, Outcome.WAS_CACHED);
+        assertThat(reader.loaded).last().matches(run -> run.overtakes);
     }
 
     @ParameterizedTest

@@ -126,11 +126,11 @@ public final class BlockPages implements BlockDisk {
         return drive.order;
     }
 
-    /** Returns how many of the block's bytes the device was asked for, or -1. */
+    /** Returns how many bytes of the block and its checksums the device was asked for, or -1. */
     private long startReading(BlockFiles files, long start, long end) {
         long pieceBytes = drive.device.pieceBytes();
         return with(files.data(), files.uid(), data -> {
-            with(files.checksums(), files.uid(), checksums -> {
+            long checksumBytes = with(files.checksums(), files.uid(), checksums -> {
                 // A header of a few bytes comes first, and then a checksum for each equal piece of the block.
                 double windowsPerByte = (double) checksums.sizeBytes()
                         / CHECKSUM_WINDOW_BYTES
@@ -140,7 +140,7 @@ public final class BlockPages implements BlockDisk {
                 return (from > 0 ? Kernel.startReading(checksums, 0, 1, pieceBytes) : 0)
                         + Kernel.startReading(checksums, from, to, pieceBytes);
             });
-            return startReadingWhole(data, start, end, pieceBytes);
+            return Math.max(0, checksumBytes) + startReadingWhole(data, start, end, pieceBytes);
         });
     }
 

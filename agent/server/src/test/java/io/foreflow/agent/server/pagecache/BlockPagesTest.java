@@ -62,6 +62,16 @@ class BlockPagesTest {
         });
     }
 
+    @Test
+    void aCachedFooterWhoseChecksumsAreNotCachedCountsAsReadFromTheDisk() throws IOException {
+        DiskFiles.evict(checksums);
+
+        long deviceBytes = pages.load(files, 16 * MIB - PACKET_BYTES, 16 * MIB, true, () -> {})
+                .join();
+
+        assertThat(Outcome.of(deviceBytes, PACKET_BYTES)).isEqualTo(Outcome.FROM_DISK);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {MIB / 2, 12 * MIB})
     void thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads(int sizeBytes) throws IOException {

@@ -64,7 +64,7 @@ public final class OrderedDisks {
         private boolean isHeld;
 
         Reader(CachedFile table, long bytes, Runnable done) {
-            super(String.valueOf(table.position), table.sizeBytes, 0, bytes);
+            super(String.valueOf(table.position), table.sizeBytes, table.sizeBytes, 0, bytes);
             this.table = table;
             this.bytes = bytes;
             this.done = done;
