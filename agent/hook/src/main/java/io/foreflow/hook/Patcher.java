@@ -80,7 +80,9 @@ final class Patcher implements ClassFileTransformer {
                 reader.accept(new DataNodePatch(name, writer), 0);
             } else if (ofNameNode >= 0) {
                 reader.accept(new NameNodePatch(name, writer), 0);
-                NameNodeSites.followAdvice();
+                if (ofNameNode == 0) {
+                    NameNodeSites.followAdvice();
+                }
             } else {
                 addCall(reader, writer, name, server.methodName);
             }

@@ -66,6 +66,16 @@ class NameNodeLoadingIT {
         racks.write(READER, "/later", 1, 2);
     }
 
+    /** A DataNode loads the placement policy's class too. */
+    @Test
+    void onlyANameNodeHasAThreadThatReadsAdvice() throws Exception {
+        start();
+        assertThat(racks.nameNodes.get(0).threadNames()).contains("foreflow-hook-a");
+        assertThat(racks.startHookedDataNode().threadNames())
+                .contains("foreflow-hook")
+                .doesNotContain("foreflow-hook-a");
+    }
+
     @Test
     void aNameNodeOfAnUnknownVersionIsLeftAloneAndTheAgentHearsWhy() throws Exception {
         Path build = Files.createDirectories(home.resolve("META-INF/maven/org.apache.hadoop/hadoop-hdfs"));

@@ -216,6 +216,20 @@ final class Racks {
         nameNodes.add(launchNameNode(number, host.hookOption(Host.JAR), NAME_NODE));
     }
 
+    /** One more, in a process of its own that has the hook. */
+    Jvm startHookedDataNode() throws IOException {
+        Jvm dataNode = launchNameNode(
+                nameNodes.size(),
+                host.hookOption(Host.JAR),
+                "org.apache.hadoop.hdfs.server.datanode.DataNode",
+                "-Ddfs.datanode.data.dir=" + home.resolve("hooked"),
+                "-Ddfs.datanode.address=127.0.0.1:0",
+                "-Ddfs.datanode.http.address=127.0.0.1:0",
+                "-Ddfs.datanode.ipc.address=127.0.0.1:0");
+        patiently().ignoreExceptions().until(() -> hosts().size() > addresses.size());
+        return dataNode;
+    }
+
     private Racks startDataNodes(String[] volumes) throws IOException {
         for (String address : addresses) {
             ask("start " + address + " "

@@ -69,6 +69,14 @@ public final class Jvm implements AutoCloseable {
         return list.inputReader(UTF_8).lines().toList();
     }
 
+    /** Linux keeps the first 15 letters of each. */
+    public List<String> threadNames() throws IOException {
+        Process list = new ProcessBuilder("sh", "-c", "cat /proc/" + pid() + "/task/*/comm")
+                .redirectError(Redirect.DISCARD)
+                .start();
+        return list.inputReader(UTF_8).lines().toList();
+    }
+
     public void signal(String name) throws Exception {
         assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid())
                         .start()
