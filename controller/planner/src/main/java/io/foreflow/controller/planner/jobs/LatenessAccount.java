@@ -50,21 +50,48 @@ final class LatenessAccount {
         }
     }
 
+    /** What a run shuffled, and what its job usually does. */
+    private record Volume(long launchMillis, long endMillis, long bytes, long usualBytes) {
+        static Volume of(JobRun run, RecurringJob job) {
+            long bytes = run.getShufflesList().stream()
+                    .mapToLong(ShuffleStep::getBytes)
+                    .sum();
+            return new Volume(JobState.launchMillis(run, 0), run.getEndMillis(), bytes, job.bytesAfter(0));
+        }
+
+        boolean isKnown() {
+            return bytes > 0 && usualBytes > 0;
+        }
+
+        boolean overlaps(Volume other) {
+            return launchMillis < other.endMillis && other.launchMillis < endMillis;
+        }
+    }
+
     private final Map<Reason, Entry> entries = new HashMap<>();
     private final Set<Reason> usualFaults;
+    private final List<Volume> volumes;
     private double lateSeconds;
 
-    private LatenessAccount(Set<Reason> usualFaults) {
+    private LatenessAccount(Set<Reason> usualFaults, List<Volume> volumes) {
+        this.volumes = volumes;
         this.usualFaults = usualFaults;
     }
 
     /**
      * @param chain not empty, and each job after the one that it waited for
+     * @param jobsByRun the night's runs that are of the routine's jobs
      * @param earlier the runs of the nights that the routine is from
      */
-    static Lateness of(List<Step> chain, Routine usual, List<List<JobRun>> earlier) {
+    static Lateness of(
+            List<Step> chain, Routine usual, Map<JobRun, RecurringJob> jobsByRun, List<List<JobRun>> earlier) {
         boolean hadFaults = chain.stream().anyMatch(step -> step.run.getSlowdownsCount() > 0);
-        LatenessAccount account = new LatenessAccount(hadFaults ? faultsOfMost(earlier) : Set.of());
+        LatenessAccount account = new LatenessAccount(
+                hadFaults ? faultsOfMost(earlier) : Set.of(),
+                jobsByRun.entrySet().stream()
+                        .map(each -> Volume.of(each.getKey(), each.getValue()))
+                        .filter(Volume::isKnown)
+                        .toList());
         long endMillis = 0;
         for (Step step : chain) {
             long night = usual.nights.numberAt(step.submittedMillis);
@@ -124,12 +151,7 @@ final class LatenessAccount {
      */
     private void bookOverrun(RecurringJob job, JobRun run, double runSeconds) {
         Map<Reason, Double> mostSeconds = new LinkedHashMap<>();
-        long bytes =
-                run.getShufflesList().stream().mapToLong(ShuffleStep::getBytes).sum();
-        long usualBytes = job.bytesAfter(0);
-        if (bytes > usualBytes && usualBytes > 0) {
-            mostSeconds.put(Reason.of(Kind.MORE_DATA), runSeconds * (1 - (double) usualBytes / bytes));
-        }
+        mostSeconds.put(Reason.of(Kind.MORE_DATA), runSeconds * (1 - 1 / growthDuring(Volume.of(run, job))));
         run.getSlowdownsList()
                 .forEach(slowdown -> mostSeconds.put(Reason.of(slowdown), (double) slowdown.getSeconds()));
         mostSeconds.keySet().removeAll(usualFaults);
@@ -137,6 +159,20 @@ final class LatenessAccount {
         double overrunSeconds = runSeconds - job.runSeconds;
         double share = overrunSeconds / Math.max(Double.MIN_NORMAL, Math.max(allSeconds, Math.abs(overrunSeconds)));
         mostSeconds.forEach((reason, seconds) -> book(share * seconds, reason, run));
+    }
+
+    /** At least 1. A job that shuffles little, or no more than usual, still shares the cluster with those that ran beside it. */
+    private double growthDuring(Volume own) {
+        double bytes = 0;
+        double usualBytes = 0;
+        for (Volume volume : volumes) {
+            if (volume.overlaps(own)) {
+                bytes += (double) volume.bytes;
+                usualBytes += (double) volume.usualBytes;
+            }
+        }
+        double ownGrowth = own.isKnown() ? (double) own.bytes / own.usualBytes : 1;
+        return Math.max(1, Math.max(ownGrowth, bytes / Math.max(1, usualBytes)));
     }
 
     private void bookUpTo(double totalSeconds, Kind kind, JobRun run) {

@@ -214,7 +214,7 @@ public record NightReport(
                 span.missingJobs,
                 night.stream().map(describe).toList(),
                 path.stream().map(describe).toList(),
-                steps.isEmpty() ? null : LatenessAccount.of(steps, usual, nightsBefore),
+                steps.isEmpty() ? null : LatenessAccount.of(steps, usual, usualOf, nightsBefore),
                 span.rollout,
                 summaries.subList(back + 1, summaries.size()),
                 Caveats.withUnprovenLinks(

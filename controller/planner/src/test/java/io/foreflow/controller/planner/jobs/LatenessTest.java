@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -228,6 +229,36 @@ class LatenessTest {
                 0);
 
         assertThat(named(batch.tonightWith(Set.of(Kind.QUEUEING)))).containsExactly(Kind.QUEUEING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "10, false"})
+    void jobWithNoShuffleIsLateByMoreDataOnlyIfThatOfTheJobsBesideItGrew(int hoursApart, boolean isNamed) {
+        Batch batch = new Batch(0);
+        for (int night = 0; night <= TONIGHT; night++) {
+            long midnight = FIRST_MILLIS + 24 * HOUR * night + 2 * HOUR;
+            int growth = night == TONIGHT ? 2 : 1;
+            batch.nowMillis = midnight + 21 * HOUR;
+            long joinMillis = midnight + (12 - hoursApart) * HOUR;
+            batch.store(
+                    JobRun.newBuilder()
+                            .setId("join" + night)
+                            .setName("join")
+                            .setStartMillis(joinMillis)
+                            .setEndMillis(joinMillis + HOUR),
+                    growth * 1000L);
+            batch.store(
+                    JobRun.newBuilder()
+                            .setId("scan" + night)
+                            .setName("scan")
+                            .setStartMillis(midnight + 12 * HOUR)
+                            .setEndMillis(midnight + (12 + 2 * growth) * HOUR),
+                    0);
+        }
+
+        assertThat(named(Objects.requireNonNull(
+                        batch.foresight.night(0).orElseThrow().lateness())))
+                .isEqualTo(isNamed ? List.of(Kind.MORE_DATA) : List.of());
     }
 
     @Test
