@@ -36,7 +36,7 @@ final class Survey {
         this.nights = nights;
         this.rules = rules;
         this.wallMillis = wallMillis;
-        learner = new Learner(log, declarations::graph, nights, rules, wallMillis);
+        learner = new Learner(log, () -> declaredChains.graph(), nights, rules, wallMillis);
         long nowMillis = wallMillis.getAsLong();
         runs = new TonightsRuns(learner.routine(), nights.numberAt(nowMillis));
         latest = tonightOf(new ShuffleTimes(log, nowMillis), nowMillis);
