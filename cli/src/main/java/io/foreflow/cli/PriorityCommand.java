@@ -91,9 +91,6 @@ final class PriorityCommand implements Callable<Integer> {
             lines.add(
                     "It goes first already, or is not known to wait for other jobs' fetches. A priority gives it no task slots.");
         }
-        change.before().atRisk().stream()
-                .filter(name -> !change.after().atRisk().contains(name))
-                .forEach(name -> lines.add("No longer at risk: " + name));
         change.after().atRisk().forEach(name -> lines.add("AT RISK: " + name));
         return String.join("\n", lines);
     }
@@ -103,6 +100,6 @@ final class PriorityCommand implements Callable<Integer> {
         return moment(afterMillis)
                 + (Math.abs(gainSeconds) < 1
                         ? ", as before."
-                        : ", " + span(Math.abs(gainSeconds)) + (gainSeconds > 0 ? " sooner." : " later."));
+                        : ", " + span(Math.abs(gainSeconds)) + (gainSeconds > 0 ? " sooner at best." : " later."));
     }
 }

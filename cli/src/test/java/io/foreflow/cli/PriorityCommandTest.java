@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class PriorityCommandTest {
     @Test
     void saysWhatTheJobAndTheNightGainAndWhatOthersMayLose() {
-        Ends before = new Ends(600_000, 900_000, List.of("report", "audit"));
+        Ends before = new Ends(600_000, 900_000, List.of("audit"));
         Ends after = new Ends(480_000, 900_000, List.of("audit"));
 
         assertThat(PriorityCommand.tell(new PriorityChange("app-1", "join", 1, 3, 0, 2, before, after, 45), true))
@@ -21,7 +21,6 @@ class PriorityCommandTest {
                         "The night",
                         "as before",
                         "lose up to 0:00:45",
-                        "No longer at risk: report",
                         "AT RISK: audit");
     }
 

@@ -127,6 +127,11 @@ public final class RunLog {
         return reusedIds.contains(id) ? starts.get(id).orElse(Long.MIN_VALUE) : Long.MIN_VALUE;
     }
 
+    /** Each id's latest run, if that has not ended, in no order. It never waits. */
+    List<JobRun> latestRunning() {
+        return List.copyOf(runningById.values());
+    }
+
     synchronized List<JobRun> running() {
         return List.copyOf(running);
     }

@@ -64,7 +64,7 @@ final class Survey {
 
     /** It first learns what is new of the earlier nights if that is quick, or if it is to wait for that anyway. */
     Tonight renew(ShuffleTimes times, boolean awaitsLearning) {
-        declaredChains = DeclaredChains.of(declarations.graph(), log.running());
+        declaredChains = DeclaredChains.of(declarations.graph(), log.latestRunning());
         if (awaitsLearning || learner.isQuick()) {
             learner.learn();
         }
@@ -78,7 +78,7 @@ final class Survey {
                 runs.follow(log.runs());
                 matched.follow(rules.get(), runs.routine.jobs.size());
                 Tonight tonight = tonightOf(times, nowMillis);
-                tonight.raise(Priorities.in(declarations).raisedAmong(log.running(), matched::of));
+                tonight.raise(Priorities.in(declarations).raisedAmong(log.latestRunning(), matched::of));
                 return tonight;
             });
             return latest;

@@ -44,14 +44,14 @@ class PrioritiesTest {
     }
 
     @Test
-    void aRaisedJobGoesFirstAndTheForecastGivesWhatWasPromised() {
+    void aRaisedJobGoesFirstAndIsExpectedSoonerButTheRangeAllowsForNoGain() {
         PriorityChange change = give("join", new Wish.First());
 
         assertThat(priorityOf("join60")).isEqualTo(1);
         assertThat(priorityOf("other60")).isZero();
         assertThat(change.before()).isEqualTo(new PriorityChange.Ends(millis(120), millis(150), List.of("report")));
         assertThat(change.after())
-                .isEqualTo(new PriorityChange.Ends(millis(95) + 15_000, millis(125) + 15_000, List.of()));
+                .isEqualTo(new PriorityChange.Ends(millis(95) + 15_000, millis(125) + 15_000, List.of("report")));
         assertThat(foresight.forecast().expectedEndMillis())
                 .isEqualTo(change.after().nightEndMillis());
     }
