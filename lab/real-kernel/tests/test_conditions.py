@@ -110,7 +110,7 @@ class ConditionsTest(unittest.TestCase):
         self.assertEqual([event.host for event in site.draw_events(1)], [0, 1, 2])
 
     def test_shipped_uplinks_are_oversubscribed_three_to_one(self):
-        for name in "healthy", "slow-disk", "bad-night", "nothing-to-gain":
+        for name in "healthy", "slow-disk", "weak-uplink", "bad-night", "nothing-to-gain":
             site = load(find(name))
             rack_mbit_s = len(site.hosts) / site.racks * site.network.nic_mbit_s
             self.assertAlmostEqual(rack_mbit_s / (4 * site.network.uplink_mbit_s), 3, delta=0.01)

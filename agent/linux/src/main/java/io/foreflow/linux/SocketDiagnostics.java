@@ -39,8 +39,14 @@ public final class SocketDiagnostics {
     private static final int ADDRESS_BYTES = 16;
     private static final int SOCKET_ID_BYTES = 48;
 
-    /** Of the remote address in inet_diag_msg. */
-    private static final int PEER_OFFSET = 24;
+    // Offsets in inet_diag_msg.
+    private static final int LOCAL_PORT_OFFSET = 4;
+    private static final int PEER_PORT_OFFSET = 6;
+    private static final int LOCAL_ADDRESS_OFFSET = 8;
+    private static final int PEER_ADDRESS_OFFSET = 24;
+
+    /** The two ends of a TCP connection. */
+    public record Ends(InetSocketAddress local, InetSocketAddress peer) {}
 
     /** It stays open until the process ends. If it could not be opened, every call on it fails. */
     private final int netlink = Libc.socket(AF_NETLINK, SOCK_RAW_NONBLOCK_CLOEXEC, NETLINK_SOCK_DIAG);
@@ -59,16 +65,18 @@ public final class SocketDiagnostics {
                 .orElse(0);
     }
 
-    /** Gives each established connection's peer and {@code tcp_info}, which is valid during the call. It takes milliseconds. */
-    public void forEachConnection(BiConsumer<InetAddress, ByteBuffer> visitor) {
+    /** Gives each established connection's ends and {@code tcp_info}, which is valid during the call. It takes milliseconds. */
+    public void forEachConnection(BiConsumer<Ends, ByteBuffer> visitor) {
         // Java's sockets are of the second family, whichever their addresses are.
         for (int family : new int[] {AF_INET, AF_INET6}) {
             beginRequest(NLM_F_DUMP, family, INET_DIAG_INFO, 1 << TCP_ESTABLISHED)
                     .put(new byte[SOCKET_ID_BYTES]);
             for (long length = send(); length > 0; length = receive()) {
                 for (int at = 0; at < length && isSocketAt(at); at += aligned(buffer.getInt(at))) {
-                    InetAddress peer = peerAt(at, family);
-                    attributeAt(at, INET_DIAG_INFO).ifPresent(info -> visitor.accept(peer, info));
+                    Ends ends = new Ends(
+                            endAt(at, family, LOCAL_ADDRESS_OFFSET, LOCAL_PORT_OFFSET),
+                            endAt(at, family, PEER_ADDRESS_OFFSET, PEER_PORT_OFFSET));
+                    attributeAt(at, INET_DIAG_INFO).ifPresent(info -> visitor.accept(ends, info));
                 }
             }
         }
@@ -118,11 +126,13 @@ public final class SocketDiagnostics {
         return buffer.getShort(message + Integer.BYTES) == SOCK_DIAG_BY_FAMILY;
     }
 
-    private InetAddress peerAt(int message, int family) {
+    private InetSocketAddress endAt(int message, int family, int addressOffset, int portOffset) {
         byte[] address = new byte[family == AF_INET ? Integer.BYTES : ADDRESS_BYTES];
-        buffer.get(message + HEADER_BYTES + PEER_OFFSET, address);
+        buffer.get(message + HEADER_BYTES + addressOffset, address);
+        int portAt = message + HEADER_BYTES + portOffset;
+        int port = Byte.toUnsignedInt(buffer.get(portAt)) << 8 | Byte.toUnsignedInt(buffer.get(portAt + 1));
         try {
-            return InetAddress.getByAddress(address);
+            return new InetSocketAddress(InetAddress.getByAddress(address), port);
         } catch (UnknownHostException e) {
             throw new IllegalStateException(e);
         }

@@ -2,7 +2,10 @@ package io.foreflow.common.plan;
 
 import io.foreflow.common.model.Steering;
 import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.WeakUplink;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -50,6 +53,27 @@ public final class Labels {
         return heaviest * fractionOf(ofHost + round * GOLDEN_STEP) < weights.applyAsDouble(dealt)
                 ? dealt + 1
                 : rendezvous(HashCommon.murmurHash3(~ofHost + sequence), spines, weights);
+    }
+
+    /**
+     * The label of a connection that has no transfer of its own, or {@link Steering#HASHED} if no uplink on its way is weak. A
+     * spine's share is the square of its path's capacity: a weak link still gets what is hashed, and slows even a lone connection.
+     */
+    public static int aroundWeakUplinks(
+            List<WeakUplink> weak, int spines, int sourceRack, int destinationRack, long name) {
+        double[] shares = new double[spines];
+        Arrays.fill(shares, 1);
+        for (WeakUplink link : weak) {
+            if (link.getSpine() < spines && sourceRack != destinationRack) {
+                double share = link.getRack() == sourceRack
+                        ? link.getUp()
+                        : link.getRack() == destinationRack ? link.getDown() : 1;
+                shares[link.getSpine()] = Math.min(shares[link.getSpine()], share);
+            }
+        }
+        return Arrays.stream(shares).allMatch(share -> share == 1)
+                ? Steering.HASHED
+                : rendezvous(HashCommon.murmurHash3(name), spines, spine -> shares[spine] * shares[spine]);
     }
 
     private static int rendezvous(long name, int spines, IntToDoubleFunction weights) {

@@ -149,6 +149,14 @@ public final class FrameworkConf {
                         .toList();
     }
 
+    public Optional<Integer> dataNodePort() {
+        return new SiteFiles(hdfsDirectory, List.of("core-site.xml", "hdfs-site.xml"))
+                .get("dfs.datanode.address")
+                .map(value -> value.text().substring(value.text().lastIndexOf(':') + 1))
+                .filter(port -> port.matches("\\d{1,5}"))
+                .map(Integer::valueOf);
+    }
+
     /** One shell runs them in turn, so each adds to what the last has set, or replaces it. */
     private static ShellVariables scriptsIn(Path directory, String... names) {
         return new ShellVariables(

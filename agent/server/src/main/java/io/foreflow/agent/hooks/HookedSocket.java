@@ -44,6 +44,7 @@ final class HookedSocket implements SocketMarks.Socket {
         this.clientHost = paths.hostOf(client);
         this.order = order;
         this.clockNanos = clockNanos;
+        paths.countConnections(server.getPort(), 1);
     }
 
     void steer(Steering steering) {
@@ -52,6 +53,7 @@ final class HookedSocket implements SocketMarks.Socket {
     }
 
     void closed() {
+        paths.countConnections(server.getPort(), -1);
         mark.ifPresent(SocketMarks.Mark::forget);
     }
 

@@ -30,7 +30,11 @@ public final class Paths {
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
     private final Map<String, Integer> hostsByName = new HashMap<>();
     private final PodAddresses pods = new PodAddresses();
+    /** How many connections hooks have reported at each of their servers' ports. */
+    private final Map<Integer, Integer> connectionsByPort = new HashMap<>();
+
     private int[] racks = {};
+    private int spines;
     private boolean isServing;
 
     /** The marks are empty until a topology has asked for them. The lease is the controller's. */
@@ -48,6 +52,7 @@ public final class Paths {
             hostsByName.put(topology.hosts().get(host).name(), host);
         });
         racks = topology.hosts().stream().mapToInt(Topology.Host::rack).toArray();
+        spines = topology.spines();
         isServing = hostsByName.containsValue(ownHost);
     }
 
@@ -62,6 +67,22 @@ public final class Paths {
         return Optional.ofNullable(hostsByAddress.get(address.getHostAddress()))
                 .or(() -> pods.nodeOf(address).map(hostsByName::get))
                 .orElse(address.isLoopbackAddress() ? ownHost : Fetch.UNKNOWN_HOST);
+    }
+
+    int spines() {
+        return spines;
+    }
+
+    int ownRack() {
+        return rackOf(ownHost);
+    }
+
+    void countConnections(int serverPort, int change) {
+        connectionsByPort.merge(serverPort, change, (old, more) -> old + more == 0 ? null : old + more);
+    }
+
+    boolean isHooked(int serverPort) {
+        return connectionsByPort.containsKey(serverPort);
     }
 
     /** Negative for a host that the topology has lost. */

@@ -8,10 +8,12 @@ import io.foreflow.common.Chores;
 import io.foreflow.common.Processes;
 import io.foreflow.common.model.MarkRenewal;
 import io.foreflow.linux.FilteredDatagrams;
+import io.foreflow.linux.SocketDiagnostics.Ends;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Inet4Address;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,6 +35,8 @@ public final class MarkExpiry {
     private static final long PROBE_NANOS = SocketMarks.REVIEW_NANOS;
 
     private static final InetSocketAddress RULES = new InetSocketAddress("127.70.70.70", 9);
+    private static final InetSocketAddress IPV4_DETOURS = new InetSocketAddress(RULES.getAddress(), 10);
+    private static final InetSocketAddress IPV6_DETOURS = new InetSocketAddress(RULES.getAddress(), 11);
 
     /** The rules let this pass, which a firewall that drops everything would not. */
     private static final byte[] NO_RENEWAL = new MarkRenewal(0, MILLIS_MAX + 1, 0, 0).bytes();
@@ -52,8 +56,7 @@ public final class MarkExpiry {
 
     /** Lets a server's packets keep their marks for so long, or up to 10 ms more. If it fails, nothing would end this mark. */
     public boolean renew(InetSocketAddress server, int millis, int dscp) {
-        int steps = (Math.min(millis, MILLIS_MAX) + STEP_MILLIS - 1) / STEP_MILLIS;
-        if (tell(server, steps * STEP_MILLIS, dscp)) {
+        if (tell(server, roundedUp(millis), dscp)) {
             return true;
         }
         loadSoon();
@@ -63,6 +66,28 @@ public final class MarkExpiry {
     /** At once, whether or not the server runs. */
     public void end(InetSocketAddress server) {
         tell(server, 0, 0);
+    }
+
+    /** Has Linux itself mark a connection for so long, or up to 10 ms more. A time of 0 ends its mark, and must precede another. */
+    public boolean mark(Ends ends, int millis, int dscp) {
+        byte[] peer = ends.peer().getAddress().getAddress();
+        ByteBuffer order = ByteBuffer.allocate(4 * Character.BYTES + peer.length)
+                .putChar((char) roundedUp(millis))
+                .putChar((char) dscp)
+                .putChar((char) ends.local().getPort())
+                .putChar((char) ends.peer().getPort())
+                .put(peer);
+        if (IS_WAIVED || ends.peer().getAddress().isLoopbackAddress()) {
+            return false;
+        } else if (datagrams.isDropped(order.array(), peer.length == Integer.BYTES ? IPV4_DETOURS : IPV6_DETOURS)) {
+            return true;
+        }
+        loadSoon();
+        return false;
+    }
+
+    private static int roundedUp(int millis) {
+        return (Math.min(millis, MILLIS_MAX) + STEP_MILLIS - 1) / STEP_MILLIS * STEP_MILLIS;
     }
 
     public boolean works() {

@@ -25,6 +25,11 @@ public final class TcpInfoReader {
     /** Linux answers a probe of its closed window at most twice a second, and the first ones come sooner. */
     private static final int EARLY_PROBES = 2;
 
+    /** Requests and acknowledgements seldom come to this. */
+    private static final long BULK_BYTES = 128 << 10;
+
+    private static final long LATELY_NANOS = 250_000_000;
+
     private long bytesAcked = -1;
     private int sacked;
     private long progressNanos;
@@ -43,10 +48,21 @@ public final class TcpInfoReader {
                 Integer.toUnsignedLong(info.getInt(RTO_MICROS)) >> (unacked == 0 ? 0 : info.get(BACKOFF));
         return new Flight(
                 probing ? 1 : unacked,
-                info.limit() > NOTSENT_BYTES ? Integer.toUnsignedLong(info.getInt(NOTSENT_BYTES)) : 0,
+                unsentBytes(info),
                 nanosAt(info, LAST_DATA_SENT_MILLIS),
                 nowNanos - progressNanos,
                 TimeUnit.MICROSECONDS.toNanos(firstTimeoutMicros));
+    }
+
+    /** Whether the connection has sent much or is about to, and has sent lately. */
+    public static boolean isSendingInBulk(ByteBuffer info) {
+        info.order(ByteOrder.nativeOrder());
+        return info.getLong(BYTES_ACKED) + unsentBytes(info) >= BULK_BYTES
+                && nanosAt(info, LAST_DATA_SENT_MILLIS) <= LATELY_NANOS;
+    }
+
+    private static long unsentBytes(ByteBuffer info) {
+        return info.limit() > NOTSENT_BYTES ? Integer.toUnsignedLong(info.getInt(NOTSENT_BYTES)) : 0;
     }
 
     private static long nanosAt(ByteBuffer info, int offset) {

@@ -4,6 +4,7 @@ import io.foreflow.agent.disks.DiskMonitor;
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.hooks.AgentUser;
+import io.foreflow.agent.hooks.Detours;
 import io.foreflow.agent.hooks.FileAccess;
 import io.foreflow.agent.hooks.HookStatus;
 import io.foreflow.agent.hooks.Hooks;
@@ -102,6 +103,7 @@ final class Agent {
     private final ConnectionHistory looks;
     private final OperatorMode operatorMode;
     private final Paths paths;
+    private final Detours detours;
     private final Hooks hooks;
     private final Optional<ServiceLog> serviceLog;
     private final FileAccess fileAccess;
@@ -181,6 +183,11 @@ final class Agent {
                 observer -> Adapters.open(framework, timers, observer));
         this.operatorMode = new OperatorMode(state, loop, stateDisk, this::applyMode);
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
+        this.detours = new Detours(
+                paths,
+                config.findDataNodePort(),
+                () -> session.isActive() && session.trial().isAll(),
+                timers);
         this.tables =
                 Tables.ofThisHost(session, timers, cache, config.scheduler().readAhead(), statusServer.metrics());
         this.hooks = new Hooks(
@@ -454,11 +461,15 @@ final class Agent {
             LOG.info("Guided by the leader of term {}", term);
             leaderReports.resumed();
             waits.resumed();
+            detours.follow(List.of());
             session.scheduler().resumed(session.heard(nowNanos));
         }
 
         @Override
         public void advised(Advice advice, long nowNanos) {
+            if (advice.hasPlan()) {
+                detours.follow(advice.getPlan().getWeakUplinksList());
+            }
             session.scheduler().advised(advice, session.heard(nowNanos));
         }
 

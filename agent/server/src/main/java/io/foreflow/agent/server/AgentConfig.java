@@ -82,6 +82,7 @@ public record AgentConfig(
 
         @Setting("The proxy of 0.2.0, which is gone. See [the upgrade](upgrading.md#upgrading-from-020).")
         Optional<Ignored> gateway) {
+    private static final int USUAL_DATA_NODE_PORT = 9866;
 
     public static final String GATEWAY_IGNORED =
             "'gateway' is ignored, since the agent is no proxy any more, so a job that still fetches from its port fails";
@@ -169,6 +170,15 @@ public record AgentConfig(
             return readFrameworkConf().map(FrameworkConf::dataNodeDirectories).orElse(List.of());
         } catch (BadInputException unreadable) {
             return List.of();
+        }
+    }
+
+    /** Where DataNodes send and receive blocks. */
+    int findDataNodePort() {
+        try {
+            return readFrameworkConf().flatMap(FrameworkConf::dataNodePort).orElse(USUAL_DATA_NODE_PORT);
+        } catch (BadInputException unreadable) {
+            return USUAL_DATA_NODE_PORT;
         }
     }
 

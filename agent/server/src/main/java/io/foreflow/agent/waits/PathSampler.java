@@ -53,8 +53,10 @@ final class PathSampler {
     PathSamples sample() {
         List<Sample> all = new ArrayList<>();
         if (!otherRacksByAddress.isEmpty()) {
-            sockets.forEachConnection((peer, info) -> {
-                Integer rack = showsTheNetwork(info) ? otherRacksByAddress.get(peer.getHostAddress()) : null;
+            sockets.forEachConnection((ends, info) -> {
+                Integer rack = showsTheNetwork(info)
+                        ? otherRacksByAddress.get(ends.peer().getAddress().getHostAddress())
+                        : null;
                 if (rack != null) {
                     all.add(new Sample(rack, info.getLong(DELIVERY_RATE)));
                 }

@@ -50,3 +50,51 @@ done)
     }
 }
 RULES
+
+# Linux itself marks a connection that the agent steers around a weak uplink, unless its socket has a DSCP of its own.
+# Such a datagram has the milliseconds, the mark, the connection's two ports and its peer's address. A time of 0 ends the mark.
+# These rules are loaded second, so an nftables that is too old for them still has those above.
+detours() {
+    ip=$1 port=$2 address_offset=$3 address_bits=$4
+    # Raw bytes, since nftables will not put a datagram's into a set of addresses and ports. No rule names the protocol before
+    # them, or `nft list ruleset` would print them as an address, and could not load its own listing.
+    connection="@th,0,32 . @nh,$address_offset,$address_bits" named="@th,96,32 . @th,128,$address_bits"
+    for set in "$ip" $(for mark in $marks; do echo "${ip}_$mark"; done); do
+        echo "set detours_$set { typeof $connection; flags dynamic, timeout; size 65535; }"
+    done
+    cat <<CHAINS
+    chain end_$ip {
+$(for mark in $marks; do
+    echo "delete @detours_${ip}_$mark { $named }"
+done)
+        delete @detours_$ip { $named }
+        drop
+    }
+    chain renew_$ip {
+        @th,64,16 0 goto end_$ip
+$(for mark in $marks; do
+    echo "@th,80,16 $mark update @detours_${ip}_$mark { $named timeout 1s }"
+done)
+$(for millis in $(seq 160 -10 10); do
+    echo "@th,64,16 $millis update @detours_$ip { $named timeout ${millis}ms } drop"
+done)
+    }
+    chain mark_$ip {
+        $connection != @detours_$ip accept
+$(for mark in $marks; do
+    echo "$connection @detours_${ip}_$mark $ip dscp set $mark accept"
+done)
+    }
+    chain detour_$ip {
+        type filter hook output priority -299;
+        ip daddr 127.70.70.70 udp dport $port meta skuid { 0, $agent } goto renew_$ip
+        meta l4proto tcp $ip dscp 0 goto mark_$ip
+    }
+CHAINS
+}
+nft "$@" -f - <<RULES
+table inet foreflow_marks {
+$(detours ip 10 128 32)
+$(detours ip6 11 192 128)
+}
+RULES

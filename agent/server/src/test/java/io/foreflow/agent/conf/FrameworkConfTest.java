@@ -155,6 +155,15 @@ class FrameworkConfTest {
     }
 
     @Test
+    void theDataNodesPortIsReadFromItsAddress() throws IOException {
+        Files.createDirectory(conf.resolve("hadoop"));
+        writeSite("hadoop/hdfs-site.xml", "<property name='dfs.datanode.address' value='[::]:1004'/>");
+        writeScript("D=/local\nexport HADOOP_CONF_DIR=" + conf.resolve("hadoop"));
+
+        assertThat(FrameworkConf.read(conf, Optional.empty()).dataNodePort()).contains(1004);
+    }
+
+    @Test
     void aMissingIncludeIsNamed() throws IOException {
         writeSite("yarn-site.xml", "<xi:include href='absent.xml'/>");
         assertRefused("absent.xml");

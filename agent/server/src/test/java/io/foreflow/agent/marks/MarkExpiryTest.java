@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.common.model.CodePoints;
+import io.foreflow.linux.SocketDiagnostics;
+import io.foreflow.linux.SocketDiagnostics.Ends;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,12 +52,115 @@ class MarkExpiryTest {
     })
     void aPausedOrKilledServersBytesArriveWithoutForeflowsMarks(
             String address, String signal, String dscp, boolean stays) throws Exception {
+        assertThat(runInOwnNetwork(Reducer.class, address, signal, dscp)).contains("still marked: " + stays);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10.9.0.1, ip", "fd00::1, ip6"})
+    void linuxMarksOneListedConnectionUntilItsMarkIsEndedOrNotRenewed(String address, String protocol)
+            throws Exception {
+        assertThat(runInOwnNetwork(Pipelines.class, address, protocol).lines())
+                .containsSubsequence(
+                        "listed: true",
+                        "marked: [7]",
+                        "its neighbour: [0]",
+                        "ended: [0]",
+                        "moved: [57]",
+                        "with a DSCP of its own: [46]",
+                        "not renewed: [0]",
+                        "the rules load from their listing");
+    }
+
+    private static String runInOwnNetwork(Class<?> main, String... arguments) throws Exception {
         assumeTrue(new ProcessBuilder("unshare", "--net", "true").start().waitFor() == 0, "needs root, for nftables");
         List<String> command = new ArrayList<>(
                 List.of("timeout -s KILL 120 unshare --net --pid --mount-proc --kill-child".split(" ")));
-        command.addAll(java(Reducer.class, address, signal, dscp));
+        command.addAll(java(main, arguments));
+        return run(command);
+    }
 
-        assertThat(run(command)).contains("still marked: " + stays);
+    /** Two connections to one port, of which the agent steers the first. Each step prints the DSCPs that arrive. */
+    static final class Pipelines {
+        private final MarkExpiry expiry = new MarkExpiry();
+        private final SocketChannel[] senders = new SocketChannel[2];
+        private final SocketChannel[] receivers = new SocketChannel[2];
+        private final Ends ends;
+
+        private Pipelines(String address) throws IOException {
+            InetSocketAddress server = new InetSocketAddress(address, PORT);
+            var family = address.contains(":") ? StandardProtocolFamily.INET6 : StandardProtocolFamily.INET;
+            ServerSocketChannel listener = ServerSocketChannel.open().bind(server);
+            for (int i = 0; i < 2; i++) {
+                senders[i] = SocketChannel.open(family);
+                senders[i].connect(server);
+                receivers[i] = listener.accept();
+            }
+            ends = new Ends((InetSocketAddress) senders[0].getLocalAddress(), server);
+        }
+
+        public static void main(String[] args) throws Exception {
+            shell("""
+                    ip link set lo up; ip address add %s dev lo
+                    nft 'add table inet seen; add set inet seen marks { type mark; flags dynamic; size 64; }'
+                    nft 'add chain inet seen in { type filter hook input priority 0; }'
+                    for dscp in 0 7 46 57; do
+                        nft "add rule inet seen in tcp dport %d meta length > 500 %s dscp $dscp meta mark set $dscp add @marks { meta mark }"
+                    done
+                    """.formatted(args[0], PORT, args[1]));
+            new Pipelines(args[0]).play();
+            shell("listing=$(nft list table inet foreflow_marks); nft flush ruleset; echo \"$listing\" | nft -f -");
+            System.out.println("the rules load from their listing");
+            System.exit(0);
+        }
+
+        private void play() throws Exception {
+            new SocketDiagnostics()
+                    .forEachConnection((listed, info) -> System.out.println("listed: " + listed.equals(ends)));
+            while (!expiry.mark(ends, 160, 7)) {
+                Thread.sleep(10);
+            }
+            report("marked", 0, 7);
+            report("its neighbour", 1, 7);
+            expiry.mark(ends, 160, 7);
+            expiry.mark(ends, 0, 7);
+            send(0);
+            printArrivals("ended");
+            report("moved", 0, 57);
+            senders[0].setOption(StandardSocketOptions.IP_TOS, 46 << 2);
+            report("with a DSCP of its own", 0, 57);
+            senders[0].setOption(StandardSocketOptions.IP_TOS, 0);
+            expiry.mark(ends, 160, 57);
+            Thread.sleep(200);
+            send(0);
+            printArrivals("not renewed");
+        }
+
+        /** It tries again if this thread was so late that the mark may have run out. */
+        private void report(String step, int connection, int dscp) throws Exception {
+            long beganNanos;
+            do {
+                shell("nft flush set inet seen marks");
+                beganNanos = System.nanoTime();
+                expiry.mark(ends, 160, dscp);
+                send(connection);
+            } while (System.nanoTime() - beganNanos > TimeUnit.MILLISECONDS.toNanos(100));
+            printArrivals(step);
+        }
+
+        private void send(int connection) throws IOException {
+            senders[connection].write(ByteBuffer.allocate(1000));
+            receivers[connection].socket().getInputStream().readNBytes(1000);
+        }
+
+        private static void printArrivals(String step) throws Exception {
+            String set = shell("nft --numeric list set inet seen marks; nft flush set inet seen marks");
+            System.out.println(step + ": "
+                    + Pattern.compile("0x\\p{XDigit}+")
+                            .matcher(set)
+                            .results()
+                            .map(value -> Integer.decode(value.group()))
+                            .toList());
+        }
     }
 
     @Test

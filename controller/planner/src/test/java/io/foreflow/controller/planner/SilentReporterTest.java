@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
+import io.foreflow.wire.WeakUplink;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,54 @@ class SilentReporterTest {
             run(1);
             assertThat(weights().get(1)).isZero();
         }
+    }
+
+    @Test
+    void thePlanNamesAWeakUplinkUntilAMinuteAfterItsLastReport() {
+        run(10);
+        assertThat(cluster.plan.getWeakUplinksList()).singleElement().satisfies(link -> {
+            assertThat(List.of(link.getRack(), link.getSpine())).containsExactly(0, 1);
+            assertThat(link.getUp()).isOne();
+            assertThat(link.getDown()).isBetween(0.08f, 0.12f);
+        });
+
+        intervalSeconds[1] = NEVER;
+        run(70);
+        assertThat(cluster.plan.getWeakUplinksList()).isEmpty();
+    }
+
+    @Test
+    void thePlanDoesNotCallABusyUplinkWeak() {
+        Arrays.fill(bytesPerSecond, 0);
+        bytesPerSecond[1] = UPLINK;
+        run(30);
+
+        assertThat(weights().get(1)).isLessThan(0.1);
+        assertThat(cluster.plan.getWeakUplinksList()).isEmpty();
+    }
+
+    @Test
+    void thePlanDoesNotCallAnUplinkWeakForBurstsThatLeaveQueues() {
+        for (int i = 0; i < 60; i++) {
+            bytesPerSecond[1] = UPLINK * (2 + i % 3) / 10;
+            run(1);
+            assertThat(cluster.plan.getWeakUplinksList()).isEmpty();
+        }
+    }
+
+    @Test
+    void aWeakUplinkStaysInThePlanWhileItIsAvoidedAndLeavesItOnceItCarriesMore() {
+        runUntilWeakWithRoom(10);
+        List<WeakUplink> named = cluster.plan.getWeakUplinksList();
+        bytesPerSecond[1] = UPLINK / 100;
+        for (int i = 0; i < 300; i++) {
+            run(1);
+            assertThat(cluster.plan.getWeakUplinksList()).isNotEmpty().isEqualTo(named);
+        }
+
+        bytesPerSecond[1] = UPLINK / 5;
+        run(3);
+        assertThat(cluster.plan.getWeakUplinksList()).isEmpty();
     }
 
     private List<Double> weights() {

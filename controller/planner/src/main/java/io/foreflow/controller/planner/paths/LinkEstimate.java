@@ -50,6 +50,7 @@ public final class LinkEstimate {
     private record Start(long nanos, long bytes, LinkTotals.OfPort own, LinkTotals.OfPort ownBefore) {}
 
     private final double nominal;
+    private final Ceiling ceiling = new Ceiling();
     private double capacity;
     /** From when the capacity falls by more than noise until all of it is back, so that it cannot flicker. */
     private boolean weak;
@@ -108,6 +109,7 @@ public final class LinkEstimate {
         up = port.getUp();
         boolean queued = (double) port.getQueuedBytes() > BACKLOG_SECONDS * nominal;
         backlogged &= queued;
+        ceiling.counted(port.getBytes(), queued, sampledNanos);
         LinkTotals.OfPort ownBefore = own;
         // A switch that has started again counts from 0, on another clock.
         if (start != null && up && sampledNanos - start.nanos() >= 0 && port.getBytes() >= start.bytes()) {
@@ -141,6 +143,7 @@ public final class LinkEstimate {
         }
         up = true;
         weak = false;
+        ceiling.forget();
         capacity = nominal;
         fullRate = load = averageUnseen = unseen = earlierUnseen = 0;
     }
@@ -159,6 +162,11 @@ public final class LinkEstimate {
 
     public double capacityBytesPerSecond() {
         return weak ? capacity : nominal;
+    }
+
+    /** The share of its nominal rate that is left, by stricter evidence than {@link #capacityBytesPerSecond} asks for. */
+    float provenShare() {
+        return weak ? (float) Math.min(1, ceiling.bytesPerSecond() / nominal) : 1;
     }
 
     /** Small fetches, hashed transfers and whatever no agent sees. */
@@ -212,6 +220,9 @@ public final class LinkEstimate {
         }
         capacity = Math.min(nominal, Math.max(capacity, Math.max(rate, FLOOR * nominal)));
         weak = weak ? capacity < nominal : capacity <= (1 - CAPACITY_NOISE) * nominal;
+        if (!weak) {
+            ceiling.forget();
+        }
     }
 
     /**

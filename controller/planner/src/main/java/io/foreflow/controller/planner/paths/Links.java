@@ -3,9 +3,12 @@ package io.foreflow.controller.planner.paths;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
+import io.foreflow.wire.WeakUplink;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** Every uplink's estimate, and the steadier figures that plans are made from. */
 public final class Links {
@@ -13,6 +16,9 @@ public final class Links {
     private static final int SNAPSHOTS_MAX = 128;
     /** A figure follows its estimate only once they are this many times apart. */
     private static final double CHANGE_FACTOR = 1.15;
+
+    /** A link with more than this left is not worth moving every connection for. */
+    private static final double WEAK_SHARE = 0.7;
 
     private record Snapshot(long nanos, LinkTotals up, LinkTotals down) {}
 
@@ -111,6 +117,19 @@ public final class Links {
     boolean areEven() {
         return DoubleStream.concat(Arrays.stream(upRate), Arrays.stream(downRate))
                 .allMatch(rate -> rate == layout.uplinkBytesPerSecond);
+    }
+
+    /** A dead link is among them, since a connection that leaves a weak one must not be sent there. */
+    List<WeakUplink> weakUplinks() {
+        return IntStream.range(0, layout.ports())
+                .mapToObj(port -> WeakUplink.newBuilder()
+                        .setRack(port / layout.spines)
+                        .setSpine(port % layout.spines)
+                        .setUp(upRate[port] == 0 ? 0 : up[port].provenShare())
+                        .setDown(downRate[port] == 0 ? 0 : down[port].provenShare())
+                        .build())
+                .filter(link -> Math.min(link.getUp(), link.getDown()) < WEAK_SHARE)
+                .toList();
     }
 
     public RackRates rackRates() {

@@ -6,8 +6,10 @@ import io.foreflow.common.plan.Reports;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
 import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.WeakUplink;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +48,8 @@ public final class Paths {
 
     /** Until the first call, everything is hashed. */
     void follow(SpineWeights weights, boolean areEven) {
-        StandingPlan.Builder next = StandingPlan.newBuilder().setSpines(layout.spines);
+        StandingPlan.Builder next =
+                plan.toBuilder().setSpines(layout.spines).clearUpWeight().clearDownWeight();
         for (int port = 0; !areEven && port < layout.ports(); port++) {
             next.addUpWeight((float) weights.up[port]).addDownWeight((float) weights.down[port]);
         }
@@ -54,6 +57,10 @@ public final class Paths {
         for (int source : layout.usedRacks) {
             setShares(weights, source);
         }
+    }
+
+    void name(List<WeakUplink> weak) {
+        plan = plan.toBuilder().clearWeakUplinks().addAllWeakUplinks(weak).build();
     }
 
     /** With paths, and no order. */

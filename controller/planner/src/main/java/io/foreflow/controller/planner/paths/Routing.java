@@ -103,6 +103,9 @@ public final class Routing {
             return;
         }
         boolean changed = links.settle(nowNanos);
+        if (steers) {
+            paths.name(links.weakUplinks());
+        }
         if (steers && (changed || (heldNanos >= REFRESH_NANOS && !links.areEven()))) {
             changedNanos = OptionalLong.of(nowNanos);
             SpineWeights next = new SpineWeights(layout, links, ledger, pulse);

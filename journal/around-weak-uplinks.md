@@ -1,0 +1,50 @@
+# Steering every connection around a weak uplink
+
+**Problem.** On [the site's night](site-night.md) Foreflow steered 1 to 4% of the bytes that cross racks: only fetches of 1 MB or more had a path. HDFS's pipelines and small blocks were hashed.
+So an uplink at a quarter of its rate still got about 1.5 GB each way, which takes it 150 s. That is longer than the whole healthy night on one machine.
+
+**Decision.** The plan names weak uplinks. While there is one, the agent finds the sending connections of DataNodes and shuffle servers by listing sockets, and has Linux mark them. [The manual](../docs/internals/marks.md#around-weak-uplinks) has the rules.
+
+## Who writes the mark
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The DataNode's hook sets the socket's option | It needs patches for pipelines, reads and copies, a thread to unmark them, and a restart of every DataNode. A paused DataNode's marks would need new rules all the same |
+| The shuffle hook marks small fetches too | It leaves HDFS out, which is about half of the bytes |
+| Rules that hash ports onto a table of spines, with no listing | It would steer from the first packet. But the table needs rows for each host of each rack that has a weak link, and nobody would notice a connection's stall |
+| **The agent names each connection to the host's rules** | The rules, the datagrams and the logic of stalls and moves were there already. A mark that is not renewed ends by itself |
+
+nftables 1.0.6 would not put a datagram's bytes into a set of addresses and ports, so both sides use raw bytes. It then listed one rule in a form that it could not load again, which would have broken
+an operator's saved firewall. `MarkExpiryTest` now loads the listing.
+
+## Capacity, and not load
+
+The spines' weights allow for traffic that no agent announces, which is this traffic. Following them would have it chase itself. So the choice goes only by lost capacity.
+
+**The first version trusted the planner's estimate of that, and was wrong to.** It steered 81% of the bytes, where only two thirds pass the weak link's rack, and sent 2.8 GB up one sound link and 1.3 up another.
+The planner takes a link for full if it has a queue or has dropped packets at each reading for 0.7 s. TCP's bursts do that to a sound link that is half idle.
+
+Three minutes of the leaves' counters, at four readings a second, were replayed against stricter rules. Eleven links were sound, and one was weak.
+
+| A link is weak if, under 70% of its rate, it is full | Sound links called weak | The weak one is found after |
+|---|---|---|
+| For 0.7 s, as the planner had it | 11, from 2 to 25 times each | |
+| For 1.5 s | 5 | |
+| For 1 s, at rates within 15% of each other | 4 | 1 s |
+| For 1.5 s, within 25% | 1 | 2 s |
+| **For 2 s, within 15%** | 0 | 2 s |
+
+The rule was chosen on that one trace. The weights of large fetches and the NameNode's times of uplinks still go by the looser estimate.
+
+## What it gains
+
+`weak-uplink` and seed 61, on seven virtual machines whose [own tunnels slow the night](what-writes-wait-for.md#tables). Other tenants took 13 to 16% of the processor time. `healthy` took 190 and 192 s there. Every answer was right.
+
+| Paths | Makespan | Mean job | Steered | MB up the weak link |
+|---|---|---|---|---|
+| None | 221 | 51.4 | 0% | |
+| Of large fetches, as before | 218, 223 | 52.7, 53.4 | 1% | 1,356, 1,694 |
+| The first version | 210 | 50.2 | 81% | 548 |
+| Routes that leave the weak link out from the start, as an oracle | 193 | 45.8 | | 0 |
