@@ -135,9 +135,12 @@ class NightAlertsIT {
             await().atMost(PATIENCE).ignoreExceptions().until(() -> !prometheus
                     .query("foreflow_forecast_night_overrun_seconds < 0")
                     .isEmpty());
+            // Rules that Prometheus evaluates before its first scrape see no leader, until their next turn.
+            await().atMost(PATIENCE).until(() -> prometheus.alerts().stream()
+                    .noneMatch(alert -> alert.toString().contains("ForeflowNoLeader")));
             await().during(Duration.ofSeconds(90))
                     .atMost(PATIENCE)
-                    .failFast(() -> !prometheus.alerts().isEmpty())
+                    .failFast(() -> assertThat(prometheus.alerts()).isEmpty())
                     .until(() -> true);
 
             list("enrich0", "enrich", "FAILED", -118, -1);
