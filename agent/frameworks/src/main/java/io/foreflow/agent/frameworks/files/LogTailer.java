@@ -232,7 +232,7 @@ public final class LogTailer implements TreeWatcher.Listener {
             tail.dropLine();
         }
         int bytes = tail.reader.keptBytes() + (tail.line.size() == 0 ? 0 : LINE_BYTES_MAX);
-        if (!quota.keepText(applicationOf(file), tail.chargedBytes, bytes)) {
+        if (bytes != tail.chargedBytes && !quota.keepText(applicationOf(file), tail.chargedBytes, bytes)) {
             tail.reader = readers.apply(file);
             tail.dropLine();
             bytes = 0;

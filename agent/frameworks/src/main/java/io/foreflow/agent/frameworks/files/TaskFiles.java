@@ -33,6 +33,9 @@ public final class TaskFiles {
 
     private final int filesMax;
 
+    /** The fewest scratch files that some thread waits for. */
+    private volatile int awaitedFiles = Integer.MAX_VALUE;
+
     /** @param disks how many the host has */
     public TaskFiles(int disks) {
         filesMax = Math.min(FILES_MAX, HOST_FILES_MAX / disks);
@@ -44,7 +47,25 @@ public final class TaskFiles {
         if (fits) {
             begunNanosByScratch.putIfAbsent(path, nowNanos);
         }
+        if (begunNanosByScratch.size() >= awaitedFiles) {
+            synchronized (this) {
+                awaitedFiles = Integer.MAX_VALUE;
+                notifyAll();
+            }
+        }
         return fits;
+    }
+
+    /** Returns once there are so many scratch files. */
+    public synchronized void awaitScratch(int files) throws InterruptedException {
+        while (true) {
+            // Before it counts, so that a file which comes meanwhile wakes it.
+            awaitedFiles = Math.min(awaitedFiles, files);
+            if (begunNanosByScratch.size() >= files) {
+                return;
+            }
+            wait();
+        }
     }
 
     /** A map's output, under a temporary name. Returns whether there was room for it. */

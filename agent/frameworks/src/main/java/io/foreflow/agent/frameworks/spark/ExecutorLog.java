@@ -74,7 +74,7 @@ final class ExecutorLog implements LogTailer.Reader {
 
     @Override
     public int keptBytes() {
-        return Listing.heapBytes(directories);
+        return introduced ? 0 : Listing.heapBytes(directories);
     }
 
     /** Whether it has said whose it is. */

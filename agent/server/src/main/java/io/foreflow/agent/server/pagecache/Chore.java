@@ -16,6 +16,9 @@ final class Chore implements AutoCloseable {
     interface Round {
         /** Returns how long to pause before the next. */
         long run(long nowNanos) throws IOException;
+
+        /** Returns when a round could have something to do. */
+        void awaitWork() throws InterruptedException;
     }
 
     private final Thread thread;
@@ -36,7 +39,10 @@ final class Chore implements AutoCloseable {
             long usedNanos = Kernel.processorNanosOfThread();
             long pauseNanos;
             try {
+                round.awaitWork();
                 pauseNanos = round.run(System.nanoTime());
+            } catch (InterruptedException closed) {
+                return;
             } catch (IOException | RuntimeException e) {
                 if (!warned && !Thread.currentThread().isInterrupted()) {
                     LOG.warn(

@@ -74,6 +74,7 @@ final class EarlyWriteback implements Chore.Round {
 
     private final TaskFiles files;
     private final int disks;
+    private final int filesLeast;
     private final Gauge gauge;
     private final Writer writer;
 
@@ -95,13 +96,19 @@ final class EarlyWriteback implements Chore.Round {
     EarlyWriteback(TaskFiles files, int disks, Gauge gauge, Writer writer) {
         this.files = files;
         this.disks = disks;
+        this.filesLeast = (SCRATCH_FILES_LEAST + disks - 1) / disks;
         this.gauge = gauge;
         this.writer = writer;
     }
 
     @Override
+    public void awaitWork() throws InterruptedException {
+        files.awaitScratch(isNeeded ? 0 : filesLeast);
+    }
+
+    @Override
     public long run(long nowNanos) throws IOException {
-        if (files.scratch().size() * disks >= SCRATCH_FILES_LEAST) {
+        if (files.scratch().size() >= filesLeast) {
             isNeeded = true;
             neededNanos = nowNanos;
         } else if (!isNeeded || nowNanos - neededNanos > LINGER_NANOS) {

@@ -84,6 +84,11 @@ final class SpillReadAhead implements Chore.Round {
     }
 
     @Override
+    public void awaitWork() throws InterruptedException {
+        files.awaitScratch(1);
+    }
+
+    @Override
     public long run(long nowNanos) {
         spills.keySet().retainAll(files.scratch());
         boolean isSurvey = Math.abs(nowNanos - surveyNanos) >= SURVEY_NANOS;
