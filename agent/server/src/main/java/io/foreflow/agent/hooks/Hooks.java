@@ -43,7 +43,7 @@ public final class Hooks {
     /** The scheduler's and the session's limits come first, as only they know which request should go. */
     private static final Duration HOLD_LIMIT = Duration.ofMillis(Orders.LIMIT_MILLIS_MAX);
 
-    /** An agent that holds nothing must still hear soon of the fetches that it is timing or steering. */
+    /** For fetches that are held, timed or steered. A busy server would otherwise wake the agent for each block. */
     private static final int EAGER_GATHER_MILLIS = 2;
 
     private static final int IDLE_GATHER_MILLIS = 20;
@@ -280,7 +280,9 @@ public final class Hooks {
         renew(hook, isBusy);
         if (session.isActive()) {
             // Twice a tick, so that the lease outlasts a turn of the loop, or a collection, of 80 ms.
-            timers.after(Session.TICK_NANOS / 2, () -> renew(hook, isBusy || hook.recentAnswers() >= BUSY_ANSWERS));
+            timers.after(
+                    timers.untilRoundNanos(Session.TICK_NANOS / 2),
+                    () -> renew(hook, isBusy || hook.recentAnswers() >= BUSY_ANSWERS));
         }
     }
 
@@ -289,7 +291,7 @@ public final class Hooks {
                 && !starvation.isStarved(timers.nanoTime())
                 && !(session.scheduler().hasNothingToGain() && isBusy);
         boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
-        int gatherMillis = holds ? 0 : isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
+        int gatherMillis = holds && !isBusy ? 0 : holds || isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         long nowNanos = timers.nanoTime();
         hook.marks.renew(nowNanos);
         hook.orders.date(nowNanos);

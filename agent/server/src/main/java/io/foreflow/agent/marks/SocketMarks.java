@@ -22,8 +22,8 @@ import java.util.function.LongUnaryOperator;
  * owns it, and time is an argument. If that thread stalls, the hook and the kernel each end the marks by themselves.
  */
 public final class SocketMarks implements MeterBinder {
-    /** How often {@link #review} should be called. */
-    public static final long REVIEW_NANOS = 25_000_000;
+    /** How often {@link #review} should be called. The agent wakes this often anyway, to renew the hooks' leases. */
+    public static final long REVIEW_NANOS = 20_000_000;
 
     /** A look at a socket takes two system calls, and the thread has leases to renew. More sockets than this take turns. */
     static final int LOOKS_PER_REVIEW_MAX = 500;

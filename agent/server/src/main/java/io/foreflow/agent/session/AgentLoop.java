@@ -78,6 +78,12 @@ public final class AgentLoop extends SingleThreadIoEventLoop {
             schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
         }
 
+        /** Rounds fall on multiples of their periods, so that they share wakings, which on a busy host cost more than their work. */
+        @Override
+        public long untilRoundNanos(long periodNanos) {
+            return Math.max(periodNanos / 2, periodNanos - Math.floorMod(nanoTime(), periodNanos));
+        }
+
         private void guard(Runnable task) {
             try {
                 task.run();

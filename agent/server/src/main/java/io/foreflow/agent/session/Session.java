@@ -215,8 +215,9 @@ public final class Session {
     }
 
     private void tickLater(Runnable onTick) {
-        long dueNanos = timers.nanoTime() + TICK_NANOS;
-        timers.after(TICK_NANOS, () -> {
+        long delayNanos = timers.untilRoundNanos(TICK_NANOS);
+        long dueNanos = timers.nanoTime() + delayNanos;
+        timers.after(delayNanos, () -> {
             longestTurn.age(readClock());
             longestTurn.add(nowNanos - dueNanos);
             busy.removeIf(connection -> !connection.tick());

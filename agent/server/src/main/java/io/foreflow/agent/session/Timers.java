@@ -9,8 +9,13 @@ public interface Timers extends Executor {
     /** A timer that is due does not wait for the tasks that are queued. */
     void after(long delayNanos, Runnable task);
 
+    /** How long periodic work should wait for its next round: from half a period to a whole one. */
+    default long untilRoundNanos(long periodNanos) {
+        return periodNanos;
+    }
+
     default void every(long periodNanos, Runnable task) {
-        after(periodNanos, () -> {
+        after(untilRoundNanos(periodNanos), () -> {
             task.run();
             every(periodNanos, task);
         });

@@ -154,7 +154,7 @@ public final class DiskAdviser {
     private void keepRenewing() {
         if (!isRenewing && audiences.values().stream().anyMatch(audience -> audience.isUneven)) {
             isRenewing = true;
-            timers.after(RENEW_NANOS, () -> {
+            timers.after(timers.untilRoundNanos(RENEW_NANOS), () -> {
                 isRenewing = false;
                 audiences.values().forEach(Audience::writeIfDue);
                 keepRenewing();

@@ -180,7 +180,7 @@ public final class WaitExchange {
         advice.renew(host.maySteer() ? host.leaseLeftNanos(nowNanos) : 0, nowNanos);
         isRenewing = isSubscribed;
         if (isRenewing) {
-            timers.after(RENEW_NANOS, this::renew);
+            timers.after(timers.untilRoundNanos(RENEW_NANOS), this::renew);
         }
     }
 }

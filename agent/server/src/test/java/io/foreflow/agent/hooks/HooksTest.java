@@ -318,6 +318,17 @@ class HooksTest {
     }
 
     @Test
+    void onlyABusyServerGathersItsEventsWhileItHoldsRequests() {
+        assertThat(server.nextRenewal().gatherMillis()).isZero();
+        IntStream.range(0, Hooks.BUSY_ANSWERS).forEach(chunk -> server.answer(9, chunk));
+
+        assertThat(server.nextRenewal()).satisfies(renewal -> {
+            assertThat(renewal.hold()).isTrue();
+            assertThat(renewal.gatherMillis()).isBetween(1, 2);
+        });
+    }
+
+    @Test
     void aFailedSchedulerHoldsNothing() {
         server.fetch(1, "app", 3);
         host.answers.put("advance", new IllegalStateException("a mistake"));

@@ -81,7 +81,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     void thousandsOfSocketsTakeTurnsAndEachStallIsStillFound() {
         SimpleMeterRegistry metrics = steerMany(2000);
         looks = 0;
-        pass(25);
+        pass(1);
         assertThat(looks).isEqualTo(500);
 
         pass(500);
@@ -120,8 +120,10 @@ class SocketMarksTest implements SocketMarks.Socket {
         for (int connection = 0; connection < 100; connection++) {
             connectTo(1);
             stalls += dscp == 0 ? 0 : 1;
-            flight = dscp == 0 ? FLOWING : new Flight(10, 0, 200 * MILLI, 200 * MILLI, 210 * MILLI);
-            pass(150);
+            // The path is also dead for a connection that is marked later in its life.
+            for (long endNanos = nowNanos + 150 * MILLI; nowNanos < endNanos; pass(1)) {
+                flight = dscp == 0 ? FLOWING : new Flight(10, 0, 200 * MILLI, 200 * MILLI, 210 * MILLI);
+            }
         }
         assertThat(stalls).isBetween(2, 7);
 

@@ -45,6 +45,23 @@ class AgentLoopTest {
         assertThat(tasksBefore.get()).isZero();
     }
 
+    @Test
+    void periodicWorkFallsOnMultiplesOfItsPeriodUnlessThatIsUnderHalfAPeriodAway() throws Exception {
+        long periodNanos = 20_000_000;
+        for (int look = 0; look < 40; look++) {
+            long beforeNanos = System.nanoTime();
+            long delayNanos = loop.timers.untilRoundNanos(periodNanos);
+            long tookNanos = System.nanoTime() - beforeNanos;
+
+            assertThat(delayNanos).isBetween(periodNanos / 2, periodNanos);
+            if (delayNanos > periodNanos / 2) {
+                assertThat(Math.floorMod(-beforeNanos - delayNanos, periodNanos))
+                        .isLessThanOrEqualTo(tookNanos);
+            }
+            Thread.sleep(1);
+        }
+    }
+
     /** As in a collection, it neither runs nor waits for a core. */
     @Test
     void aLoopWhoseTasksStandStillIsBehind() throws Exception {
