@@ -31,7 +31,7 @@ public final class Detours {
     /** So listing takes at most a twentieth of a core, however many sockets the host has. */
     private static final int PAUSE_PER_LISTING = 20;
 
-    /** Each costs the event loop two system calls every 25 ms. Further ones are hashed. */
+    /** Each costs the event loop two system calls every 20 ms. Further ones are hashed. */
     static final int CONNECTIONS_MAX = 128;
 
     private static final long UNSEEN_NANOS = 2_000_000_000;
