@@ -15,7 +15,7 @@ public final class Load {
 
         /** Of a load for which a disk read {@code diskBytes}, which is negative if it failed. */
         public static Outcome of(long diskBytes, long sizeBytes) {
-            return diskBytes < 0 ? FAILED : 2 * diskBytes >= sizeBytes ? FROM_DISK : WAS_CACHED;
+            return diskBytes < 0 ? FAILED : diskBytes > 0 && 2 * diskBytes >= sizeBytes ? FROM_DISK : WAS_CACHED;
         }
     }
 

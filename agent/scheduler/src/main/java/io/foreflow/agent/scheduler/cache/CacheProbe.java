@@ -40,8 +40,12 @@ public final class CacheProbe {
             return;
         }
         if (inFlight == null) {
-            startedNanos = nowNanos;
             Block block = choose(output);
+            if (block.sizeBytes() == 0) {
+                // It would show nothing. Nobody fetches such blocks, so they are most of those that are left.
+                return;
+            }
+            startedNanos = nowNanos;
             if (block.sizeBytes() <= BLOCK_MAX_BYTES) {
                 inFlight = new Load(block);
                 actions.load(inFlight);

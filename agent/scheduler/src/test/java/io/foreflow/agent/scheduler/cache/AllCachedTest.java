@@ -8,6 +8,8 @@ import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.fixtures.ListedOutput;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,27 @@ class AllCachedTest {
         host.scheduler.passed(new Block(files.get(3), 0, 1), 100_000, host.nowNanos);
 
         assertThat(host.loads).hasSize(1);
+    }
+
+    @Test
+    void emptyBlocksAreNotProbedAndPutNoProbeOff() {
+        host.finishLoad(Load.Outcome.WAS_CACHED);
+        MapOutput sparse = host.write(new ListedOutput(Shuffle.of("job", 2), 0, 0, 10, p -> p == 9 ? 1000 : 0));
+        host.idle(1);
+
+        for (int stream = 0; stream < 100; stream++) {
+            letPass(List.of(sparse), 0);
+        }
+
+        assertThat(host.loads)
+                .singleElement()
+                .extracting(load -> load.range().sizeBytes())
+                .isEqualTo(1000L);
+    }
+
+    @Test
+    void anEmptyLoadIsNoMiss() {
+        assertThat(Load.Outcome.of(0, 0)).isEqualTo(Load.Outcome.WAS_CACHED);
     }
 
     @Test
