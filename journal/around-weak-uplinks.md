@@ -47,4 +47,8 @@ The rule was chosen on that one trace. The weights of large fetches and the Name
 | None | 221 | 51.4 | 0% | |
 | Of large fetches, as before | 218, 223 | 52.7, 53.4 | 1% | 1,356, 1,694 |
 | The first version | 210 | 50.2 | 81% | 548 |
+| **As built** | 201 | 48.3 | 50% | 582 |
 | Routes that leave the weak link out from the start, as an oracle | 193 | 45.8 | | 0 |
+
+Of the bytes to and from that rack, three quarters were steered. The rest are each connection's first 50 ms, and those of agents whose lease had lapsed, which one disturbed machine's did 177 times.
+An agent took 44 s of processor time, against 41 to 43.

@@ -195,7 +195,7 @@ public record Topology(
                         .toList();
     }
 
-    static boolean isLoopback(String address) {
+    public static boolean isLoopback(String address) {
         InetAddress parsed = NetUtil.createInetAddressFromIpAddressString(address);
         return parsed != null && parsed.isLoopbackAddress();
     }

@@ -96,7 +96,7 @@ public final class Detours {
     }
 
     private boolean isWanted() {
-        return !weakUplinks.isEmpty() && paths.areMarked() && isActive.getAsBoolean();
+        return !weakUplinks.isEmpty() && paths.areMarkedByLinux() && isActive.getAsBoolean();
     }
 
     private void list() {

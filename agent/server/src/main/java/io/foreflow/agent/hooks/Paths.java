@@ -36,6 +36,7 @@ public final class Paths {
     private int[] racks = {};
     private int spines;
     private boolean isServing;
+    private boolean expectsRules;
 
     /** The marks are empty until a topology has asked for them. The lease is the controller's. */
     public Paths(int ownHost, Supplier<Optional<SocketMarks>> marks, LongUnaryOperator leaseLeftNanos) {
@@ -54,6 +55,8 @@ public final class Paths {
         racks = topology.hosts().stream().mapToInt(Topology.Host::rack).toArray();
         spines = topology.spines();
         isServing = hostsByName.containsValue(ownHost);
+        expectsRules = isServing
+                && MarkExpiry.expectsRules(topology.hosts().get(ownHost).address());
     }
 
     /** A node's name there is its host's in the topology. */
@@ -92,6 +95,10 @@ public final class Paths {
 
     boolean areMarked() {
         return marks.get().filter(SocketMarks::isOn).isPresent();
+    }
+
+    boolean areMarkedByLinux() {
+        return expectsRules && areMarked();
     }
 
     /** Empty unless a connection to that host is to be steered now. */

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.foreflow.common.Chores;
 import io.foreflow.common.Processes;
 import io.foreflow.common.model.MarkRenewal;
+import io.foreflow.common.model.Topology;
 import io.foreflow.linux.FilteredDatagrams;
 import io.foreflow.linux.SocketDiagnostics.Ends;
 import java.io.IOException;
@@ -68,6 +69,11 @@ public final class MarkExpiry {
         tell(server, 0, 0);
     }
 
+    /** Whether a host with this address is meant to have the rules. The lab's hosts have none. */
+    public static boolean expectsRules(String address) {
+        return !IS_WAIVED && !Topology.isLoopback(address);
+    }
+
     /** Has Linux itself mark a connection for so long, or up to 10 ms more. A time of 0 ends its mark, and must precede another. */
     public boolean mark(Ends ends, int millis, int dscp) {
         byte[] peer = ends.peer().getAddress().getAddress();
@@ -77,9 +83,7 @@ public final class MarkExpiry {
                 .putChar((char) ends.local().getPort())
                 .putChar((char) ends.peer().getPort())
                 .put(peer);
-        if (IS_WAIVED || ends.peer().getAddress().isLoopbackAddress()) {
-            return false;
-        } else if (datagrams.isDropped(order.array(), peer.length == Integer.BYTES ? IPV4_DETOURS : IPV6_DETOURS)) {
+        if (datagrams.isDropped(order.array(), peer.length == Integer.BYTES ? IPV4_DETOURS : IPV6_DETOURS)) {
             return true;
         }
         loadSoon();

@@ -114,6 +114,19 @@ class DetoursTest implements Detours.Sockets {
     }
 
     @Test
+    void aHostOnLoopbackListsNoSockets() {
+        paths.follow(new Topology(
+                2,
+                new Rate(1000),
+                new Rate(1000),
+                1,
+                List.of(new Topology.Host("h0", "127.0.0.1", 0), new Topology.Host("h1", "127.0.0.2", 1))));
+        weaken(1, 0);
+
+        assertThat(listings).isZero();
+    }
+
+    @Test
     void nothingIsMarkedWhileTheAgentOnlyObserves() {
         isActive = false;
         weaken(1, 0);
