@@ -183,7 +183,7 @@ Each has now run at full size, with every answer right and no fault. Foreflow is
 | `bad-night` | 336, 87, 7.5 | 328, 78, 9.1 | 67 |
 | `nothing-to-gain` | 175, 43, 7.1 | **231**, 53, 7.1 | 36 |
 
-- On `bad-night` the crash decides, and Foreflow does nothing about it. Both read over 50 GB and not 34, since lost shuffles are made again and HDFS copies lost replicas. Fetches failed until 143 s, for a host that was back at 120.
+- On `bad-night` the crash decides, and Foreflow does nothing about it. Both read over 50 GB and not 34, [mostly for the balancer](what-a-crash-costs.md). Fetches failed until 143 s, for a host that was back at 120.
 - **Whether Foreflow harms `nothing-to-gain` is not settled.** `clicks_clean` ended 18 s sooner, and an agent held fetches for only about a second in all. Then everything crawled for 100 s: committing two tables, which only the master does, took 14 s each
   against under 3. So we infer that the master's machine was disturbed. The controller, the reporter and the NameNode's agent also took half a core of its four. It needs a race on one idle machine.
 - A fetch that fails with no failed task has been a speculative copy's. Either it was interrupted, which Spark alone shows too, or its job had ended and the shuffle was deleted. Under Foreflow, nine were of the second kind on `bad-night`, and none without.
