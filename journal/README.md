@@ -44,6 +44,9 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Steering in the NameNode](namenode-hook.md) | Reorder replicas and draw hosts again, beyond a margin | A call takes under 5% longer with 240,000 disks advised |
 | [The table of waits](table-of-waits.md) | Pass only changed rows through the leader, to NameNodes' hosts | 240,000 disks cost the leader's loop 1.6 ms a second |
 | [Racing the steering](racing-the-steering.md) | Steer tasks' files, new blocks and HDFS's reads together | Without the NameNode's part, the stage that meets the slow disk takes half as long again |
+| [The stall on a slow disk](stall-on-a-slow-disk.md) | Activate a load's pages piece by piece | Evicted pages had been read again 64 kB at a time, so fetches waited for a minute |
+| [What writes wait for](what-writes-wait-for.md) | Keep ext4 from flushing each index as it is closed | 10 s less of a host's 114 s of seeking. Table writes do not wait for disks |
+| [What a crash costs a night](what-a-crash-costs.md) | Give no silent host up sooner than Spark does | `bad-night` took 266 s against 357, in one run each on separate machines |
 
 ## Order and paths
 
@@ -64,6 +67,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Levelling the links](levelling-the-links.md) | Choose the paths of a few large transfers | A storm's busiest link: from 1.03 times the least possible to 1.01 |
 | [Marks that end by themselves](expiring-marks.md) | Have Linux clear a mark that is not renewed | A paused or dead server's marks end within 200 ms |
 | [A night is a set of jobs](a-night-is-a-set-of-jobs.md) | Forecast the jobs that recur, in their sources' states, by replaying earlier nights | It holds 94% of made-up nights' ends, against 93%, and guesses no renamed job. One number for each job lost the order's gain |
+| [Steering every connection around a weak uplink](around-weak-uplinks.md) | Let Linux mark HDFS's and small fetches' connections | A night with a weak uplink took 201 s and not about 220 |
 
 ## Seeing fetches coming
 
@@ -155,6 +159,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [One rule for a part that is failing](failing-parts.md) | Judge fetches, loads and hooks by their outcomes, and tell the leader | A host that does nothing for its jobs is not shown as healthy |
 | [Comparing measured nights](measured-nights.md) | Delete the estimate of the time saved, and show nights side by side | `night` states only what was measured |
 | [What event logs cannot tell](what-logs-cannot-tell.md) | Say "Cannot tell" of short waits and of other shuffle services | `estimate` gives no confident opposite |
+| [Why a night was late](why-a-night-was-late.md) | Alert on the expected end, and book each growth of lateness along the chain to its cause | Six planted causes were named on small real nights, and nothing on three healthy ones. A starved machine got uplinks blamed |
+| [Taking the scheduler's DAG](taking-the-schedulers-dag.md) | Accept OpenLineage events, and a priority by command | Simulated first nights end 2 to 18% sooner |
 
 ## The lab, and checking the promises
 

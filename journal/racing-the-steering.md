@@ -34,10 +34,9 @@ with one disk always busy and the rest half idle. That led to [steering on suspi
 
 The NameNode's parts take about 15 s from that stage, probably because the slow disk no longer serves tables meanwhile. Two of three nights won that back later, so no gain in makespan is shown.
 
-**Not explained:** in the run of 157 s a later stage took 51 s and not 11. A sound host's reads of shuffles then sought for 36 s and not 11, as if the agent had lost its prediction.
+**Not explained:** in the run of 157 s a later stage took 51 s and not 11. A sound host's reads of shuffles then sought for 36 s and not 11, as if the agent had lost its prediction. [A stall that was found later](stall-on-a-slow-disk.md) may be the cause.
 
 Both races came before [the benchmark stopped showing agents faster disks](where-the-site-night-goes.md#with-steering) while it warmed up, so sound disks may have been avoided in them.
-Tasks' files, volumes, reads and hosts have not been raced one by one.
 
 ## Against tuned Spark
 
@@ -57,3 +56,33 @@ Seed 61, at 1c5f3ec0, in turn. Every answer was right, and no run had a fault. D
 
 These gains are no larger than those of 0.3.1 on seed 47, 1.23 and 1.34. The two builds were not raced on one seed. With a slow disk the median is 9% over Foreflow's healthy night.
 A gain of 1.6 needs 125 s, which is under that healthy night, so steering alone cannot reach it.
+
+## Each part by itself
+
+`slow-disk` and seed 61, at 1f4a0fff, one run each. That is before [the stall on a slow disk](stall-on-a-slow-disk.md) was mended.
+
+| Steered | Makespan | Mean job | Slowest fetch | Read, GB |
+|---|---|---|---|---|
+| Nothing | 143.3 | 34.8 | 17 | 26.5 |
+| Tasks' files | 156.2 | 40.5 | 34 | 29.0 |
+| Volumes | 151.0 | 38.2 | 11 | 29.0 |
+| Reads and hosts | 188.7 | 43.7 | 63 | 29.9 |
+| Everything, from the race above | 147.9, 137.6, 178.9 | 35.6, 33.5, 39.5 | 9, 6, 66 | 26 to 27 |
+
+**No part shows a gain here.** The stall decides these runs: the longer the slowest fetch, the longer the night. HDFS's own exclusion also keeps new blocks off the slow disk for every contender.
+
+## What else could bind
+
+Seed 61 at 1f4a0fff, one run each. A core's busy time is in brackets.
+
+| Night | Spark alone | Foreflow |
+|---|---|---|
+| `healthy`, without HDFS's exclusion of slow disks | 160.7 (78) | 138.5 (98) |
+| `healthy`, with only the first compiler in executors | 160.5 (71) | 134.7 (84) |
+| `nothing-to-gain` | 96.0 (84) | 101.4 (92) |
+| The same, while the machine waited 294 s for its host's processors | 108.6 (98) | 117.1 (106) |
+
+- Neither setting makes the rival faster, so both stay as they were.
+- **The cores alone hold this night to about 96 s**, as Spark shows with flash and all shuffles cached. Half of the rival's healthy night is 80 s, which no steering of disks or links can reach.
+- Where there is nothing to gain, Foreflow costs 6 to 8%. The agent takes 4 to 5 s of each core, and the hooked servers about 2 more.
+- Taking 14 s from each core left the healthy night as long as before. So it is mostly waiting, with every slot taken and the disks and cores each about 60% busy.
