@@ -19,5 +19,7 @@ What is left is one operation for each block, as [the DataNode opens it first](h
 Sparing that seek needs a way to learn that a block is cold without reading it, or a cached read would wait for the disk. Linux tells only the file's owner, and [the DataNode's way of asking](hung-disk-freezes-datanode.md) can stop its JVM.
 A read with `RWF_NOWAIT` was tried. On Linux 7.3 it reports a missing page, but also sends the disk to it.
 
+Later the hook [told the agent before the DataNode reads the checksums](../what-scans-wait-for.md), and a cold footer came to stand for its block. The seek remains for a long read that follows no footer or other short read.
+
 **Tests.** `DiskScansTest.aColdLongReadTakesTheHeadOnlyInItsTurn`, four of `DiskScansTest.WithNoFirstStep` and `DataNodeTest.soDoesItsFirstStep` are expected to fail. The last five are as strict as in 0.3.0.
 The fix has `BlockPagesTest.whereLinuxDoesNotTellAShortRangeIsLookedAtOnlyOnceOneWasCut` and `thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads`.
