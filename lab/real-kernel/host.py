@@ -11,7 +11,7 @@ import fabric
 from conditions import BACKGROUND, DISK_EVENTS
 from events import Speed
 from memory import descendants
-from programs import AS_SPARK, kill_group
+from programs import AS_SPARK, kill_group, now_ms
 
 # At the highest priority, both within its session and among sessions, so that it really takes a core.
 FIRST_IN_LINE = ["sh", "-c", 'echo -20 > /proc/self/autogroup; exec nice -n -20 "$@"', "sh"]
@@ -50,6 +50,7 @@ class Host:
         self.lock = threading.Lock()
         self.servers = []
         self.agent = None  # One of those, if the contender has agents.
+        self.agent_lost_ms = None
         self.crashes = 0  # Those that now hold.
         self.silence = ExitStack()
         self.is_down = self.has_returned = False
@@ -107,8 +108,8 @@ class Host:
 
     @contextmanager
     def kill_agent(self, _):
-        """A host that returns meanwhile does so without it."""
-        agents = [self.agent] if self.agent else []
+        """A host that returns meanwhile does so without it. If it is still away when the night ends, it stays so."""
+        agents, killed_ms = [self.agent] if self.agent else [], now_ms()
         with self.lock:
             for agent in agents:
                 self.servers.remove(agent)
@@ -117,7 +118,9 @@ class Host:
         with self.lock:
             for agent in agents:
                 self.servers.append(agent)
-                if not self.is_down:
+                if self.over.is_set():
+                    self.agent_lost_ms = killed_ms
+                elif not self.is_down:
                     self.has_returned = True
                     agent.start()
 

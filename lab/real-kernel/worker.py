@@ -162,7 +162,7 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables, tabl
     time.sleep(0.3)
     samples = list(sampler.samples)
     limit_hardware(options, disks, routers, is_timed=False)
-    if sampler.agent and host.has_returned and not host.is_down:
+    if sampler.agent and host.has_returned and not (host.is_down or host.agent_lost_ms):
         await_true(lambda: agents.status("/health" if spark.has_service else "/api/status"), "the agent to return")
     agent = json.loads(agents.status("/api/status") or "null")
     if ballast:
@@ -178,7 +178,7 @@ def take_part(run, programs, disks, ballast, master, running, loads_tables, tabl
         "agent": agent,
         "agent_log": read_agent_log(programs.home / "agent.log"),
         "seeks": seeks,
-        "lost_ms": lost_ms,
+        "lost_ms": lost_ms or host.agent_lost_ms,
         "is_down": host.is_down,
         "events": timeline.happened,
     })

@@ -52,6 +52,13 @@ class HostTest(unittest.TestCase):
             self.assertFalse(self.is_running())
         self.assertTrue(self.is_running())
 
+    def test_an_agent_that_is_away_when_the_night_ends_is_lost(self):
+        self.host.agent = self.server
+        with self.host.impose(Event("killed-agent", 0)):
+            self.host.over.set()
+        self.assertFalse(self.is_running())
+        self.assertIsNotNone(self.host.agent_lost_ms)
+
     def test_background_traffic_that_is_due_during_a_crash_begins_when_the_host_returns(self):
         with self.host.impose(CRASH):
             self.stack.enter_context(self.host.impose(Event("hdfs-read", 0, mb_s=1)))
