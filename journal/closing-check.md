@@ -147,11 +147,11 @@ Most others were matched by their entries and their names, and were not broken a
 | [high-rack-number](bugs/high-rack-number.md) | `LargeInputsTest` |
 | [ledger-overshoots-transfers-max](bugs/ledger-overshoots-transfers-max.md) | `ControllerTest.theLedgerIsFilledToItsLimitAndNoFurther` |
 | [ended-transfers-never-reconcile](bugs/ended-transfers-never-reconcile.md), [recover-leaves-ended-transfers](bugs/recover-leaves-ended-transfers.md) | `ControllerTest.aLedgerThatHasGoneBackLosesWhatHasEndedSince` |
-| [removed-host-never-cancelled](bugs/removed-host-never-cancelled.md) | `ControllerTest.aHostThatHasLeftTheTopologyIsGivenUpToo` |
+| [removed-host-never-cancelled](bugs/removed-host-never-cancelled.md) | `ControllerTest.aHostThatHasLeftTheTopologyIsGivenUp` |
 | [topology-update-renumbers-racks](bugs/topology-update-renumbers-racks.md) | `RackTableTest.onlyTheHostThatMovedChangesItsRack` |
 | [topology-update-retires-live-host](bugs/topology-update-retires-live-host.md) | `RackTableTest.aHostInServiceKeepsItsEntryFromARetiredLineOfItsName` |
 | [topology-update-keeps-dead-host](bugs/topology-update-keeps-dead-host.md) | `RackTableTest.anAddressThatHasPassedToAnotherNameIsAnotherHost` |
-| [renumbering-taken-at-restart](bugs/renumbering-taken-at-restart.md) | `TopologyWatchTest.aFileThatRenumbersHostsIsIgnoredAtAStartToo` |
+| [renumbering-taken-at-restart](bugs/renumbering-taken-at-restart.md) | `TopologyWatchTest.aFileThatRenumbersHostsIsIgnoredAtAStart` |
 | [topology-escape-kills-watcher](bugs/topology-escape-kills-watcher.md), [topology-not-read-after-chmod](bugs/topology-not-read-after-chmod.md) | `TopologyWatchTest.outlivesAnEscapeThatNamesNoCharacterAndAListenerThatFails` |
 | [relays-ignore-topology](bugs/relays-ignore-topology.md) | `RelayTest.anAgentTakesUpTheRelaysOfANewTopology` |
 | [relay-leads-to-replaced-controller](bugs/relay-leads-to-replaced-controller.md) | `RelayTest.aRelayWhoseHostHasAnotherAddressForTheControllerIsPassedBy` |

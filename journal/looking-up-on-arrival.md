@@ -33,4 +33,4 @@ A descriptor on each directory would, but there can be thousands, and they would
 A watch on each would not, but Java's takes another thread and three descriptors, and the watches count against a limit that the server's user shares. It was not built.
 Taking the executor's own directory as proof failed its test, since that can be the mount point.
 Closing the connection after the wait would let the client try again, but then a deletion would use up the retries of the connection's other fetches.
-`MissingFilesIT.aHeldFetchWhoseDirectoryOutstaysTheServersRetriesIsNotRefused` and `norIsOneWhoseLookUpWasLateAndWhoseDiskStaysAway` are expected to fail.
+`MissingFilesIT.aHeldFetchWhoseDirectoryOutstaysTheServersRetriesIsNotRefused` and `aHeldFetchWhoseLookUpWasLateAndWhoseDiskStaysAwayIsNotRefused` are expected to fail.

@@ -20,7 +20,7 @@ Two of the six new tests failed: [`install` misread settings](bugs/install-misre
 | | Tables | `DiskScansTest.smallerReadsGoFirstButNotForEver` |
 | A deleted or remounted file fails other reads | Hooks | `MissingFilesIT.aFileThatIsDeletedDuringAHoldFailsNoOtherFetch` |
 | | Tables | `DataNodeIT.aHeldReadEndsThoughItsBlockHasGoneMeanwhile` |
-| Odd input kills or hangs: an empty block | Hooks | `BadAgentsIT.rubbishEndsTheLink`, `LyingHookTest.whateverItSaysItLeavesNothingBehind` |
+| Odd input kills or hangs: an empty block | Hooks | `BadAgentsIT.rubbishEndsTheLink`, `LyingHookTest.whateverAHookSaysItLeavesNothingBehind` |
 | | Tables | `DataNodeTest.nonsenseAndOtherDisksAreLeftAlone` |
 | | Joining | `RosterRulesTest.whatNoReplicaCouldUseNeverReachesTheLog` |
 | Memory or sockets grow, or one user takes all | Hooks | `LeaksIT.heapThreadsAndDescriptorsStayLevel`, `HookDoorTest.oneUserCannotTakeEveryPlace` |
@@ -31,16 +31,16 @@ Two of the six new tests failed: [`install` misread settings](bugs/install-misre
 | | Joining | `RosterWatchTest.asksAgainAsSoonAsTheLeaseReturns` |
 | A full disk or an interruption leaves half a file | Hooks | `PorterTest.aDoorThatTakesNoFileIsAProblemWhileThatLasts` |
 | | Joining | `SigningTest.aControllerMakesItsOwnPairAgainIfThatIsCutShort` |
-| | `install` | `InstallFaultsIT.whereverItIsKilledTheWorkerStartsAndASecondRunFinishes`, **`InstallFaultsIT.onAFullDiskTheWorkersScriptStaysWholeAndASecondRunFinishes`** |
+| | `install` | `InstallFaultsIT.whereverInstallIsKilledTheWorkerStartsAndASecondRunFinishes`, **`InstallFaultsIT.onAFullDiskTheWorkersScriptStaysWholeAndASecondRunFinishes`** |
 | A file as people save it: JSON, indented or UTF-16 | Joining | `HadoopRacksTest.aTableAsPeopleSaveItNamesAHostInAnyOfItsForms`, **`AwkwardJoiningTest.aTokenWorksHoweverItWasSaved`** |
-| | `install` | **`InstallFaultsIT.itReadsTheSettingsAsTheAgentDoesHoweverTheyWereSaved`** |
+| | `install` | **`InstallFaultsIT.installReadsTheSettingsAsTheAgentDoesHoweverTheyWereSaved`** |
 | Root or a umask leaves files that others cannot use | `install` | **`InstallFaultsIT.underAStrictUmaskOnlyTheSecretsAreClosedToOthers`** |
 | | Hooks | `HookDoorTest.onlyTheAgentMayListKnocksAndPipes`, under the usual umask only |
 | A wrong or silent peer is believed, or awaited for ever | Hooks | `HookDoorTest.aHookDoesNotKnockAtADoorThatOthersMayWrite` |
 | | Joining | `WhoMayJoinTest.aHostTellsFalseControllersNothing`, **`AwkwardJoiningTest.aSilentPortAndAStatusPortAreGivenUpAndNamed`** |
 | Another's rights are lent, or a key gets out | Hooks | `LyingHookTest.aJobIsBelievedOnlyAboutItsOwnUsersFiles` |
 | | Joining | `WhoMayJoinTest.aTokenIsGoodForNothingButJoining` |
-| | `install` | `InstallFaultsIT.itCopiesNoFileThatIsNotTheReleases` |
+| | `install` | `InstallFaultsIT.installCopiesNoFileThatIsNotTheReleases` |
 | An older copy undoes a shut-out | Joining | `RandomJoiningTest.noNodeEverAdmitsAShutOutKeyAgainAndEverySoundHostEndsUpServing` |
 | A replaced machine passes for another | Joining | `JoiningTest.aMachineMadeFromAnImageOfAnotherJoinsAsItself` |
 | A wrong clock or an expiry does lasting harm | Joining | `RosterRulesTest.aVoidingEndsTheTokensBeforeItAndNoOthersWhateverTheClocks`, `RosterRulesTest.aTokenEndsEvenOnAConnectionThatWasOpenedInTime` |
@@ -51,7 +51,7 @@ Two of the six new tests failed: [`install` misread settings](bugs/install-misre
 | | `install` | `InstallFaultsIT.aUnitKeepsTheOperatorsLinesAndRestartsAfterAnyExit`, `InstallFaultsIT.anOperatorsModeOutlastsANewTokenAndOtherControllers` |
 | Success or health is reported falsely | Hooks | `HooksTest.fetchesThatStayUnmanagedAreAProblemUntilTheyAreManagedAgain` |
 | | Tables | `HookChecksTest.followsADataNodeFromNoHookToOneThatIsConnectedAndReadable` |
-| | `install` | `InstallFaultsIT.itFailsWithTheCauseAndLeavesTheWorkerAlone` |
+| | `install` | `InstallFaultsIT.aFailedInstallNamesTheCauseAndLeavesTheWorkerAlone` |
 
 Elections, the ledger, the planner, forecasts and the lab's checker are not among these parts, so their kinds were left out.
 

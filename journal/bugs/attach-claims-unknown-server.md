@@ -6,4 +6,4 @@
 
 **Fix.** The hook also leaves its reason for refusing a server in a system property. The command prints it, and exits with 2.
 
-**Test.** `HookCommandIT.itFailsForAServerThatTheHookLeavesAlone`.
+**Test.** `HookCommandIT.attachingFailsForAServerThatTheHookLeavesAlone`.

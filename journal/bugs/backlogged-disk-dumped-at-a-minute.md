@@ -28,6 +28,6 @@ Earlier, the disk's latest measured rate failed six nights. Counting a paused ma
 
 **Cost.** Those 738 nights take 0.05% longer in the geometric mean, and the worst 12%. Of 6,000 fresh nights two fail, both at [a disk that stands still](../holds-of-a-minute.md#what-is-left).
 
-**Test.** `SwampedDiskTest.aBacklogOfOverAMinuteStillGoesInTurns`, for 20 to 200 MB/s, 62 to 100 s of work and crowds of up to 25 s. With the first fix, 34 of its 75 cases fail, and so does `soDoesOneThatIsReadInRunsBesideALastingCrowd`.
+**Test.** `SwampedDiskTest.aBacklogOfOverAMinuteStillGoesInTurns`, for 20 to 200 MB/s, 62 to 100 s of work and crowds of up to 25 s. With the first fix, 34 of its 75 cases fail, and so does `aBacklogThatIsReadInRunsStaysHeldBesideALastingCrowd`.
 
-**What is left.** If the server's own streams have had most of a slow disk for over 40 s of the minute, and it has not been measured for long, nothing tells it from a fast one that has collapsed. `soDoesOneAtADiskThatHasAlwaysBeenCrowded` is an expected failure.
+**What is left.** If the server's own streams have had most of a slow disk for over 40 s of the minute, and it has not been measured for long, nothing tells it from a fast one that has collapsed. `aBacklogStillGoesInTurnsAtADiskThatHasAlwaysBeenCrowded` is an expected failure.

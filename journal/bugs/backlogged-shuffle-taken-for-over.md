@@ -8,4 +8,4 @@
 
 **Fix.** A shuffle with open fetches is kept until the last limit on holds. A fetch that is open for longer has a stopped reader, which must not keep the shuffle's memory. The same disk then kept 35 to 37 MB/s.
 
-**Tests.** `SwampedDiskTest.itIsStillReadInRunsAMinuteAfterTheLastRequest`, seen failing, and `aStoppedReaderDoesNotKeepItsShufflesMemoryForGood`.
+**Tests.** `SwampedDiskTest.aBacklogIsStillReadInRunsAMinuteAfterTheLastRequest`, seen failing, and `aStoppedReaderDoesNotKeepItsShufflesMemoryForGood`.

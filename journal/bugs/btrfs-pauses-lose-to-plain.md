@@ -13,4 +13,4 @@ We had no ZFS to try.
 
 **Open.** Those two still lose the fifth while another of the host's disks is being read. Starving other readers would be worse.
 
-**Test.** `DeviceTest`, `PausesTest.suchADiskKeepsItsRateIfNobodyElseReadsIt`. `soItDoesWhileAnotherDiskIsRead` is an expected failure.
+**Test.** `DeviceTest`, `PausesTest.aDiskThatLinuxDoesNotCountKeepsItsRateIfNobodyElseReadsIt`. `aDiskThatLinuxDoesNotCountKeepsItsRateWhileAnotherDiskIsRead` is an expected failure.

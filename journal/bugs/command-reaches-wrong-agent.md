@@ -8,4 +8,4 @@ reported success.
 **Fix.** A command sends nothing until the certificate is the named agent's, checks the `host` in its status, and sends the host's
 number with each change, which the agent checks too.
 
-**Test.** `CommandsTest.anotherHostsAgentIsLeftAlone` and `soIsOneWithAnotherHostsCertificateWhateverItSays`.
+**Test.** `CommandsTest.anotherHostsAgentIsLeftAlone` and `setModeRefusesAnAgentWithAnotherHostsCertificate`.

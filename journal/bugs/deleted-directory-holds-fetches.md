@@ -16,4 +16,4 @@ And a second directory that was away for only 8 s had its fetches refused. Those
 **Still open.** An answer that waits keeps its place at the disk's gate, so others were held for 15 s at the idle disk. The hook could tell the agent that it is held back, but that signal also governs signs of life, and was not tried.
 Where the directory above keeps changing, each answer still waits its own 15 s.
 
-**Test.** `MissingFilesIT.heldFetchesWaitOnlyOnceForADirectoryThatStaysAway`. `theAgentHearsThatSuchAFetchDoesNotWaitForItsDisk` is expected to fail.
+**Test.** `MissingFilesIT.heldFetchesWaitOnlyOnceForADirectoryThatStaysAway`. `theAgentHearsThatAFetchWithAMissingDirectoryDoesNotWaitForItsDisk` is expected to fail.

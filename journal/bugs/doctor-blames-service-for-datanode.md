@@ -8,4 +8,4 @@
 
 **Fix.** It leaves out DataNodes.
 
-**Test.** `HookChecksTest.aDataNodesUserIsNoFaultOfTheShuffleServices` and `norDoesItMakeUpForAShuffleServiceThatIsNotBelieved`.
+**Test.** `HookChecksTest.aDataNodesUserIsNoFaultOfTheShuffleServices` and `aBelievedDataNodeDoesNotMakeUpForAShuffleServiceThatIsNotBelieved`.

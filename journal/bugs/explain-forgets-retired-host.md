@@ -10,4 +10,4 @@
 
 **Cost.** The roster has no dates, so a replica that has restarted names all retired hosts for shuffles from before its start.
 
-**Test.** `StoriesTest.andOneThatHasBeenRetiredSince`.
+**Test.** `StoriesTest.aNewLeaderDoubtsAHostThatHasBeenRetiredSinceTheShuffle`.

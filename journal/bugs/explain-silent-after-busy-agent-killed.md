@@ -12,7 +12,7 @@ For every shuffle, the leader names a host whose agent had outputs at its last r
 **Cost.** One field in the file, and one more write at a start. `explain` also names a host that lacks nothing: one whose agent was killed, or restarted without `state`, while the shuffle's files lay idle.
 A shuffle that the killed agent had never reported was [at first](explain-silent-about-cut-off-host.md) doubted only after a failover.
 
-**Test.** In `AccountArchiveTest`, `aKilledAgentsAccountsAreToldButNotClaimedToBeComplete` and `anAgentThatIsKilledBeforeItsFirstSaveLeavesAGapToo`. In `StoriesTest`,
+**Test.** In `AccountArchiveTest`, `aKilledAgentsAccountsAreToldButNotClaimedToBeComplete` and `anAgentThatIsKilledBeforeItsFirstSaveLeavesAGap`. In `StoriesTest`,
 `namesAHostWhoseAgentEndedWithoutItsLastSaveWhileItHadOutputs` and `namesAHostWithOutputsWhileItsAgentIsAway`. Each was seen to fail without the fix.
 The earlier agents in `AccountArchiveTest` had only made a routine save, and were expected to be vouched for, which is this bug. They now stop.
 A second, model-run reading found that test as strict as before.

@@ -11,4 +11,4 @@
 
 **Cost.** The job that is left is then listed as `load #`, but goes only by `'load 1'` or `'load *'`. An order stands until 1,000 others follow it. [A restore](restore-drops-orders-to-forget.md) keeps that meaning.
 
-**Test.** `StoredRunsTest.askingAgainKeepsThemToo`, seen failing.
+**Test.** `StoredRunsTest.forgettingADatedJobAgainKeepsAnotherJobOfThatPattern`, seen failing.

@@ -11,4 +11,4 @@ A job rule's `#` still matches any number, since a rule must not change its mean
 
 **Cost.** A replica of 9b87c53a takes that form to match nothing, and keeps the job's runs.
 
-**Test.** `StoredRunsTest.forgettingAJobByItsMaskedNameKeepsThoseThatItsNumbersTellApart`, seen failing. `butAJobThatIsNumberedAfreshEachNightGoesWhole` guards the other side.
+**Test.** `StoredRunsTest.forgettingAJobByItsMaskedNameKeepsThoseThatItsNumbersTellApart`, seen failing. `aJobThatIsNumberedAfreshEachNightIsForgottenWhole` guards the other side.

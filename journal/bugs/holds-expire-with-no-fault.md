@@ -15,7 +15,7 @@ A Spark night has no such excuse, and [one that failed](runs-hold-fetches-past-d
 
 **Cost.** None.
 
-**Test.** `RandomNightsTest.soDoesOneWhoseMapWritesTensOfGigabytes`.
+**Test.** `RandomNightsTest.aNightWhoseMapWritesTensOfGigabytesKeepsEveryPromise`.
 A second, model-run reading found the excuse sound but too wide, since it also covered the fixed nights that pass without it, and kept it for this seed and for new nights alone.
 
 **Later.** No night is excused or replayed any more. [Each hold is judged](../quiet-connections.md#what-cannot-be-had) by the work that waited at its disk.

@@ -11,4 +11,4 @@
 But requests that come during the lapse are known to no agent, and each of them stops a thread just as well. So that was not built. Without the hook, the server stops at once.
 A hook could find out for itself by reading each block's first byte before it lets the request go. That was rejected on paper, since on a busy disk the seeks would outlast the 200 ms.
 
-**Test.** `FetchesIT.norDoesOneThatGoesWhenTheLeaseLapses` is an expected failure.
+**Test.** `FetchesIT.aRequestForAHungDiskThatGoesWhenTheLeaseLapsesDelaysNoOtherDisksFetch` is an expected failure.

@@ -11,4 +11,4 @@ Before it starts the agent, `--check-here` fails if a host that has not joined l
 
 **Cost.** A first `install` that comes before its token exits with 2.
 
-**Test.** `InstallFaultsIT.itCopiesWhatTheSettingsNameAndKeepsKeysPrivate` and `BadInputTest`.
+**Test.** `InstallFaultsIT.installCopiesWhatTheSettingsNameAndKeepsKeysPrivate` and `BadInputTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `InstallFaultsIT.itReadsTheSettingsAsTheAgentDoesHoweverTheyWereSaved`.
+**Test.** `InstallFaultsIT.installReadsTheSettingsAsTheAgentDoesHoweverTheyWereSaved`.

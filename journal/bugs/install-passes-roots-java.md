@@ -10,4 +10,4 @@
 
 **Cost.** Each `install` takes 10 s longer.
 
-**Test.** `InstallFaultsIT.itFailsWithTheCauseAndLeavesTheWorkerAlone`.
+**Test.** `InstallFaultsIT.aFailedInstallNamesTheCauseAndLeavesTheWorkerAlone`.

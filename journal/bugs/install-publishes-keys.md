@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `InstallFaultsIT.itCopiesNoFileThatIsNotTheReleases`.
+**Test.** `InstallFaultsIT.installCopiesNoFileThatIsNotTheReleases`.

@@ -10,4 +10,4 @@
 
 **Cost.** Another process of the agent's own user can share the port. It could already read the agent's key.
 
-**Test.** `HungDiskIT.thatSuccessorHasTheStatusPortToo` and `butNoAgentTakesThePortOfOneThatRuns`.
+**Test.** `HungDiskIT.theSuccessorOfAnAgentThatIsStuckOnADiskGetsTheStatusPort` and `noAgentTakesTheStatusPortOfOneThatRuns`.

@@ -8,4 +8,4 @@
 
 **Fix.** A fetch that ends while it waits is not counted.
 
-**Test.** `SwampedDiskTest.soDoesOneBesideWhichAJobIsCancelled`.
+**Test.** `SwampedDiskTest.aBacklogStillGoesInTurnsWhenAnotherJobIsCancelled`.

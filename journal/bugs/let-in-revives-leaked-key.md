@@ -13,4 +13,4 @@ The log's earlier entries would tell, but a snapshot drops them. Refusing that k
 
 **Cost.** About 60 bytes of the roster for each shut-out.
 
-**Test.** `WhoMayJoinTest.aShutOutHostJoinsUnderNoOtherOfItsNamesAndItsKeyIsNeverLetIn` and `RosterRulesTest.aKeyThatTheLastReleaseShutOutAndForgotIsBarredOnceItsCertificateIsShown`. `soIsOneThatComesOnlyWithANewToken` is expected to fail.
+**Test.** `WhoMayJoinTest.aShutOutHostJoinsUnderNoOtherOfItsNamesAndItsKeyIsNeverLetIn` and `RosterRulesTest.aKeyThatTheLastReleaseShutOutAndForgotIsBarredOnceItsCertificateIsShown`. `aKeyThat030ShutOutAndForgotIsRefusedWithANewToken` is expected to fail.

@@ -7,4 +7,4 @@
 **Open.** The hook holds requests and not answers. If the agent withheld the runs, the server would read on by itself in short reads, and the disk would seek more. A block that was slowed enough would also reach Spark's timeout. So nothing was built.
 In simulation, four connections with blocks of 120 MB cost the urgent job 8 s of a disk of 40 MB/s. With blocks of 1 GB they cost it 112 s.
 
-**Test.** `TiersTest.soItDoesBesideLongBlocksThatHaveBegun` is an expected failure.
+**Test.** `TiersTest.aJobWithAHigherPriorityGetsMostOfTheDiskBesideLongBlocksThatHaveBegun` is an expected failure.

@@ -18,7 +18,7 @@
 
 **Test.** `LargeInputsTest.aFloodOfSmallShufflesLeavesThePlanSmallAndTheLargeOnesInIt`.
 
-**Still open.** Among 8,193 shuffles the smallest passes a job of higher priority, and among 8,192 it does not. `OrderTest.soItDoesAmongMore` is expected to fail.
+**Still open.** Among 8,193 shuffles the smallest passes a job of higher priority, and among 8,192 it does not. `OrderTest.aSmallShuffleWaitsForAHigherPriorityAmongMoreThanAPlanHolds` is expected to fail.
 We did not try choosing by priority. It needs every shuffle's rule in each round, and whichever shuffles it left out would still go first.
 
 Sorting would be shorter than the heap that picks the largest. For 150,000 it took 39 ms against 9, so the heap stays.

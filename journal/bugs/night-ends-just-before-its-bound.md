@@ -14,5 +14,5 @@ afterwards. If its last flow ended first, it never paid. With a tolerance of 1 Â
 **Cost.** Nothing in the product. Under `local` and `foreflow`, `lab-night`, `lab-degraded`, `flash`, `tiny-jobs` and `sim-240` kept their makespan
 and mean job time to the millisecond.
 
-**Test.** `RandomNightsTest.soDoesOneThatALinkHoldsToItsBound`, with those four seeds.
+**Test.** `RandomNightsTest.aNightThatALinkHoldsToItsBoundKeepsEveryPromise`, with those four seeds.
 A second, model-run reading found it as strict as the expected failure that it replaces.

@@ -12,4 +12,4 @@
 
 A folder that is read-only, as `/etc` is under the agent's unit, [needed another fix](read-only-folder-forgets-shut-out.md).
 
-**Test.** `TlsTest.soDoesANodeWithoutADirectory`.
+**Test.** `TlsTest.aNodeWithoutADirectoryStillRefusesWhomItHadShutOut`.

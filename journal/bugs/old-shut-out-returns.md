@@ -12,4 +12,4 @@
 
 **Open.** A machine that had moved, and whose earlier name has the higher number, still returns. And whoever holds a lost machine can hide the barred key, and [the address alone proves nothing](shut-out-locks-out-retired-neighbour.md). So the manual also says to shut out earlier names.
 
-**Test.** `EarlierKeysTest.aShutOutThatKnewOfNoEarlierKeyEndsItUnlessItHasServedSince` and `aShutOutThatKnewOfNoEarlierKeyEndsItAtAnotherAddressUnlessItIsACopys`. `soItDoesIfTheMachineHasDeletedTheKeyThatWasShutOut` is expected to fail.
+**Test.** `EarlierKeysTest.aShutOutThatKnewOfNoEarlierKeyEndsItUnlessItHasServedSince` and `aShutOutThatKnewOfNoEarlierKeyEndsItAtAnotherAddressUnlessItIsACopys`. `aShutOutThatKnewOfNoEarlierKeyEndsThatKeyIfTheMachineHasDeletedTheRevokedOne` is expected to fail.

@@ -20,9 +20,9 @@ Behind relays, an agent waited 1.5 s for a new trunk and then went straight to t
 | 0.7 or 2.6 s | It kept its connection and tried the standby once. The controller's other five or six connections were knocks, which need no TLS. They may be much of the 88 in 25 s that a model counted |
 | 4 s | It lost its trunk, went straight, and tried both relays twice more |
 
-Both ends give a trunk up after 3 s of silence. That is also how a relay notices a power cut, so we left it. `RelayTest.soDoesOneBehindARelayWhenAnswersTakeFourSeconds` is expected to fail.
+Both ends give a trunk up after 3 s of silence. That is also how a relay notices a power cut, so we left it. `RelayTest.anAgentBehindARelayKeepsItsConnectionWhenAnswersTakeFourSeconds` is expected to fail.
 
-**Cost.** A leader whose troubles take turns keeps office for up to 10 s. A connection that dies between a slow handshake and its first prompt answer is replaced after up to 9 s, and not 2. Without TLS, which only loopback allows, or when answers take over 9 s, agents still dial again. `OverloadTest.soDoThoseWithNoTls` is expected to fail.
+**Cost.** A leader whose troubles take turns keeps office for up to 10 s. A connection that dies between a slow handshake and its first prompt answer is replaced after up to 9 s, and not 2. Without TLS, which only loopback allows, or when answers take over 9 s, agents still dial again. `OverloadTest.agentsWithNoTlsStopDiallingAgainWhenEveryAnswerTakesSeconds` is expected to fail.
 A relay whose connection to a controller opens and then stays silent is passed by after 3 s, and not 1.5. An agent of 0.3.0 leaves a new relay that is still dialling after 1 s, and not 1.5.
 
-**Test.** `LateShardTest`, `OverloadTest`, whose simulated connections now take a round trip to open, and `RelayTest.anAgentKeepsItsConnectionToAControllerThatTakesSecondsOverEveryAnswer` and `soDoesOneBehindARelay`, with real TLS.
+**Test.** `LateShardTest`, `OverloadTest`, whose simulated connections now take a round trip to open, and `RelayTest.anAgentKeepsItsConnectionToAControllerThatTakesSecondsOverEveryAnswer` and `anAgentBehindARelayKeepsItsConnectionToASlowController`, with real TLS.

@@ -9,5 +9,5 @@ The real agent says so of all that the server has, at its next tick, and the bug
 
 **Fix.** The scheduler keeps each connection's released fetches in order. Only the first can be waiting for its disk.
 
-**Test.** `SwampedDiskTest.blocksBehindOneThatAReaderDoesNotTakeMakeNoDiskSeemHung`, `RandomNightsTest.soDoesOneWhoseNetworkFailsForAMinute`.
+**Test.** `SwampedDiskTest.blocksBehindOneThatAReaderDoesNotTakeMakeNoDiskSeemHung`, `RandomNightsTest.aNightWhoseNetworkFailsForAMinuteKeepsEveryPromise`.
 The tests' host had hidden this, by calling all of a connection's fetches held back. It now does as the simulated agent does.

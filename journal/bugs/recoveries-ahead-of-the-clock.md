@@ -12,4 +12,4 @@ that the lost replicas used. Once in 11 days the later recovery gets the lower t
 
 **Cost.** Such a recovery uses up to two million of the 2<sup>31</sup> terms, and not one million.
 
-**Test.** `TermsTest.theyDifferEvenIfTheCopyIsAheadOfTheClock`.
+**Test.** `TermsTest.twoRecoveriesGetDifferentTermsEvenIfTheCopyIsAheadOfTheClock`.

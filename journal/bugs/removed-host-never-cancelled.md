@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `ControllerTest.aHostThatHasLeftTheTopologyIsGivenUpToo`.
+**Test.** `ControllerTest.aHostThatHasLeftTheTopologyIsGivenUp`.

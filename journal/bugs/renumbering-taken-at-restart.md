@@ -13,4 +13,4 @@ then reports the file as ignored, and names the copy to delete for a renumbering
 **Cost.** A new file in each controller's `directory` and each agent's `state`. Renaming a host now takes deleting the copies. An
 agent without `state` has no copy.
 
-**Test.** `TopologyWatchTest.aFileThatRenumbersHostsIsIgnoredAtAStartToo`.
+**Test.** `TopologyWatchTest.aFileThatRenumbersHostsIsIgnoredAtAStart`.

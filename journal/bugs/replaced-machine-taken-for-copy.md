@@ -10,4 +10,4 @@
 
 **Cost.** 34 bytes in each join.
 
-**Test.** `CopiedAgentTest.soDoesOneAtOnceIfTheRosterHasGivenTheHostAnotherKey`.
+**Test.** `CopiedAgentTest.anotherMachineTakesOverAtOnceIfTheRosterHasGivenTheHostAnotherKey`.

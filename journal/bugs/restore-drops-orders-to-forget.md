@@ -10,4 +10,4 @@
 
 **Cost.** One stored order for each such pattern.
 
-**Test.** `StoredRunsTest.evenAfterARestoreThatFindsNothingLeftToDrop`, seen failing.
+**Test.** `StoredRunsTest.anotherJobOfAForgottenPatternStaysAfterARestoreThatFindsNothingToDrop`, seen failing.

@@ -15,5 +15,5 @@ The field of 761a2d4b narrowed an order that reached ahead, so a replica that ig
 **Cost.** A replica of 9b87c53a keeps those runs, where it dropped the job's real runs with them. If a leader's clock is behind by all the stored nights, a source's runs from before those are learnt after the `--forget`.
 An order takes about 7 bytes for each start. Formats keep their numbers.
 
-**Test.** In `StoredRunsTest`, all seen failing: `manyRunsDatedAheadThatASavedLogHadForgottenStayForgotten`, `andTheJobsLaterRunsStay`,
+**Test.** In `StoredRunsTest`, all seen failing: `manyRunsDatedAheadThatASavedLogHadForgottenStayForgotten`, `aJobsLaterRunsStayWhenItsForgottenRunsWereDatedAhead`,
 `aSavedOrderThatReachesIntoTheFutureCostsOnlyRunsThatAreFarAhead` and `noOrderReachesToTheRunsToCome`.

@@ -62,7 +62,7 @@ then needs up to 60% longer. Each cell is the longest hold / the whole shuffle i
 
 **Cost.** No shuffle of twelve such loads took over 1% longer. The simulator does not take this path. The real agent's load above was not run again.
 
-**Tests.** `PageCachePathTest.soAreTheyBesideLongBlocks`, which fails at 85 s without the fix. `soAreAThousandWithMemoryForRunsBesideThem` is the expected failure for what is left.
+**Tests.** `PageCachePathTest.scatteredFetchesBesideLongBlocksAreHeldForUnderAMinute`, which fails at 85 s without the fix. `aThousandScatteredFetchesWithMemoryForRunsAreHeldForUnderAMinute` is the expected failure for what is left.
 
 Of 2,500 seeds of `RandomHostsTest`, 1584 failed with and without the fix, as held for 7.4 s at an idle disk. The test was wrong: it looked in the step in which the
 fetch before it in its stream had been released, and took the connection for idle. `RunningHost` now counts a connection as busy from that release on. A second, model-run reading found the limit as sharp as before.

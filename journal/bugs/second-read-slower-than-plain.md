@@ -11,4 +11,4 @@ The same blocks also counted as unread. A shuffle that local tasks had mostly re
 
 **Fix.** When a shuffle starts over, the blocks of every reducer that had started leave the book. Doing so only for tasks that a log had placed here did not mend the case. The partitions of those count as read.
 
-**Test.** `ReadAheadTest.soIsOneThatTasksHereHaveReadInPart`.
+**Test.** `ReadAheadTest.aShuffleThatLocalTasksHaveReadInPartIsReadAheadAgain`.

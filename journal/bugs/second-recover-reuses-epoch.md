@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TermsTest.thatHoldsAfterAnEarlierRecoveryToo`.
+**Test.** `TermsTest.aSecondRecoveryGoesBeyondTheFirstFromACopyThatWasRecoveredBefore`.

@@ -21,5 +21,5 @@ A read with `RWF_NOWAIT` was tried. On Linux 7.3 it reports a missing page, but 
 
 Later the hook [told the agent before the DataNode reads the checksums](../what-scans-wait-for.md), and a cold footer came to stand for its block. The seek remains for a long read that follows no footer or other short read.
 
-**Tests.** `DiskScansTest.aColdLongReadTakesTheHeadOnlyInItsTurn`, four of `DiskScansTest.WithNoFirstStep` and `DataNodeTest.soDoesItsFirstStep` are expected to fail. The last five are as strict as in 0.3.0.
+**Tests.** `DiskScansTest.aColdLongReadTakesTheHeadOnlyInItsTurn`, four of `DiskScansTest.WithNoFirstStep` and `DataNodeTest.firstStepOfColdReadWaitsForPendingWrites` are expected to fail. The last five are as strict as in 0.3.0.
 The fix has `BlockPagesTest.whereLinuxDoesNotTellAShortRangeIsLookedAtOnlyOnceOneWasCut` and `thePagesThatAnEarlierReadLeftBehindDoNotCutALoadIntoShortReads`.

@@ -7,4 +7,4 @@ So with the network down, the scheduler took another for the first on its connec
 
 **Fix.** The simulator tells of them in the server's order.
 
-**Test.** `RandomNightsTest.soDoesOneWhoseAgentRestartsWhileItsNetworkIsDown`.
+**Test.** `RandomNightsTest.aNightWhoseAgentRestartsWhileItsNetworkIsDownKeepsEveryPromise`.

@@ -12,4 +12,4 @@ certificate are both of another cluster, since shut-outs go by name (a rule that
 **Cost.** A new file, and up to a second of a start if its disk hangs. To undo a shut-out by an old file, the record must be deleted. An agent without `state`, and a switch's
 reporter, have no directory, and [got a record later](no-directory-forgets-shut-out.md). A node whose record cannot be read still cannot tell: it says so and starts, because an agent must serve.
 
-**Test.** `TlsTest.aNodeThatStartsWithAStaleFileStillRefusesWhomItHadShutOut`, and `CurrentCertificatesTest.aStaleFileUndoesNoShutOutAtARestartEither` with the three after it.
+**Test.** `TlsTest.aNodeThatStartsWithAStaleFileStillRefusesWhomItHadShutOut`, and `CurrentCertificatesTest.aStaleFileUndoesNoShutOutAtARestart` with the three after it.

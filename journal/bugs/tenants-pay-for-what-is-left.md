@@ -10,4 +10,4 @@
 
 **Cost.** A field in each report. Agents of 0.3.0 lack it, so their bytes are free until they are upgraded.
 
-**Test.** `TenantsTest.aTenantPaysNothingForWhatItDeletesUnread`, `TenantsTest.itPaysForWhatItFetchesWhileItsMapsWriteAsMuch` and `DemandTest.onlyWhatThisAgentHasSentIsCharged`.
+**Test.** `TenantsTest.aTenantPaysNothingForWhatItDeletesUnread`, `TenantsTest.aTenantPaysForWhatItFetchesWhileItsMapsWriteAsMuch` and `DemandTest.onlyWhatThisAgentHasSentIsCharged`.

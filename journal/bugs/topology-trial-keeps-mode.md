@@ -10,4 +10,4 @@
 
 **Cost.** A host that goes from a topology file to joining under the same authority drops its mode too, if it has lost `accepted-trust.json`.
 
-**Test.** `JoiningAgainIT.aModeEndsWithTheClusterThatItWasSetIn` and `soDoesThatOfATrialWithNoTls`.
+**Test.** `JoiningAgainIT.aModeEndsWithTheClusterThatItWasSetIn` and `aModeEndsWithTheTrialWithoutTlsThatItWasSetIn`.

@@ -10,4 +10,4 @@
 
 **Cost.** A file in `/var/tmp`. The controller's unit erased it at each stop, until [a later fix](cleaned-spare-not-written-again.md).
 
-**Test.** `TlsTest.soDoesANodeThatCannotWriteOrCannotReadItsRecord`, and `CurrentCertificatesTest.aRecordThatCannotBeReadGivesWayOnlyToAChange`.
+**Test.** `TlsTest.aNodeThatCannotWriteOrReadItsRecordStillRefusesWhomItHadShutOut`, and `CurrentCertificatesTest.aRecordThatCannotBeReadGivesWayOnlyToAChange`.

@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `UpgradeTest.meanwhileOfficeStaysAndTheLeaderIsHealthy`.
+**Test.** `UpgradeTest.theLeaderStaysAndIsHealthyWhileItAwaitsAnOldReplica`.

@@ -11,4 +11,4 @@ Taking every old certificate was rejected, since it would let in those that the 
 
 **Cost.** Up to nine times the roster's size, where hosts are replaced all the time. A host whose number has changed hands nine times, which takes 18 days or more, still needs a token after a voiding.
 
-**Test.** `RosterRulesTest.aHostWhoseNumberHasGoneToOthersReturnsAfterAVoiding` and `suchAHostsKeyStaysOutOnceItHasBeenShutOut`.
+**Test.** `RosterRulesTest.aHostWhoseNumberHasGoneToOthersReturnsAfterAVoiding` and `theKeyOfAHostWhoseNumberHasGoneToOthersStaysOutOnceShutOut`.

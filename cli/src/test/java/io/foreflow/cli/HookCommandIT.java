@@ -30,7 +30,7 @@ class HookCommandIT {
     }
 
     @Test
-    void itsOptionLoadsTheHook() throws Exception {
+    void thePrintedOptionLoadsTheHook() throws Exception {
         Said option = hook("--dir", home.toString());
 
         assertThat(option.out().lines()).hasSize(1);
@@ -39,7 +39,7 @@ class HookCommandIT {
     }
 
     @Test
-    void itSteersTasksByASecondOptionOrInARunningServer() throws Exception {
+    void tasksAreSteeredByASecondOptionOrInARunningServer() throws Exception {
         assertThat(hook("--dir", home.toString(), "--steer-tasks").out())
                 .endsWith("=" + home + " -Dforeflow.hook.tasks=true\n");
         Process server = server(hook("--dir", home.toString()).out().strip());
@@ -50,7 +50,7 @@ class HookCommandIT {
     }
 
     @Test
-    void itAttachesOnceAndToOneDirectory() throws Exception {
+    void theHookAttachesOnceAndToOneDirectory() throws Exception {
         Process server = server();
 
         assertThat(attach(server, home).out()).contains("The hook is in process " + server.pid());
@@ -60,7 +60,7 @@ class HookCommandIT {
     }
 
     @Test
-    void itFailsForAServerThatTheHookLeavesAlone() throws Exception {
+    void attachingFailsForAServerThatTheHookLeavesAlone() throws Exception {
         Path source = Files.writeString(
                 home.resolve("TransportContext.java"), "package org.apache.spark.network; class TransportContext {}");
         ToolProvider.getSystemJavaCompiler()
@@ -75,7 +75,7 @@ class HookCommandIT {
     }
 
     @Test
-    void itSignalsNoProcessThatWouldDieOfIt() throws Exception {
+    void attachingSignalsNoProcessThatWouldDieOfTheSignal() throws Exception {
         Process cat = new ProcessBuilder("cat").start();
         started.add(cat);
         Process deaf = server("-Xrs");
@@ -87,7 +87,7 @@ class HookCommandIT {
     }
 
     @Test
-    void itPrintsNothingThatWouldStopAServer() throws Exception {
+    void theCommandPrintsNothingThatWouldStopAServer() throws Exception {
         Said spaced = hook("--dir", "/run/my agent");
 
         assertThat(spaced.status()).isEqualTo(2);

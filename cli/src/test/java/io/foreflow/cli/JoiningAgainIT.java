@@ -106,7 +106,7 @@ class JoiningAgainIT {
     /** Such a trial leaves a copy of its topology, and no record of any authority. */
     @ParameterizedTest
     @CsvSource({"true, observe", "false, pass-through"})
-    void soDoesThatOfATrialWithNoTls(boolean hasHadTrial, String mode) throws IOException {
+    void aModeEndsWithTheTrialWithoutTlsThatItWasSetIn(boolean hasHadTrial, String mode) throws IOException {
         Path state = stateOfCopy();
         Files.writeString(state.resolve("mode"), "pass-through\n");
         if (hasHadTrial) {

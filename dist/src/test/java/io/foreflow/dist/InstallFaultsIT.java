@@ -26,7 +26,7 @@ class InstallFaultsIT {
 
     @ParameterizedTest
     @CsvSource({"true", "put_in"})
-    void whereverItIsKilledTheWorkerStartsAndASecondRunFinishes(String before) throws Exception {
+    void whereverInstallIsKilledTheWorkerStartsAndASecondRunFinishes(String before) throws Exception {
         String said = onHost("""
                 state() { find /opt /etc/foreflow /etc/systemd /run -type f | sort | xargs md5sum; }
                 put_in; state >whole
@@ -50,7 +50,7 @@ class InstallFaultsIT {
                 "touch private-java|the user spark cannot run",
                 "touch dies|foreflow-controller does not stay up"
             })
-    void itFailsWithTheCauseAndLeavesTheWorkerAlone(String fault, String cause) throws Exception {
+    void aFailedInstallNamesTheCauseAndLeavesTheWorkerAlone(String fault, String cause) throws Exception {
         assertThat(onHost(fault + "; put_in || echo status $?; starts SPARK_WORKER_OPTS"))
                 .contains(cause)
                 .doesNotContain("Started")
@@ -121,7 +121,7 @@ class InstallFaultsIT {
     }
 
     @Test
-    void itCopiesNoFileThatIsNotTheReleases() throws Exception {
+    void installCopiesNoFileThatIsNotTheReleases() throws Exception {
         assertThat(onHost("cp -r controller foreflow-test; put_in; find /opt -type f"))
                 .contains("foreflow-hook.jar")
                 .doesNotContain("authority.key");
@@ -153,7 +153,7 @@ class InstallFaultsIT {
     }
 
     @Test
-    void itReadsTheSettingsAsTheAgentDoesHoweverTheyWereSaved() throws Exception {
+    void installReadsTheSettingsAsTheAgentDoesHoweverTheyWereSaved() throws Exception {
         String yaml =
                 "hook: /run/other # für alle\nframework_conf: /opt/conf\ncontrollers: [7600]\nstate: /opt/state\njoin: {token: own.pem}\n";
         String ofWindows = "\uFEFF" + yaml.replace("\n", "\r\n");
@@ -193,7 +193,7 @@ class InstallFaultsIT {
     }
 
     @Test
-    void itCopiesWhatTheSettingsNameAndKeepsKeysPrivate() throws Exception {
+    void installCopiesWhatTheSettingsNameAndKeepsKeysPrivate() throws Exception {
         assertThat(onHost("""
                         echo 'join: {site: {authority: ca.pem, key: "tls/host.key"}} # not stray' >>agent/agent.yaml
                         printf 'topology: topology.yaml\\r\\n' >>controller/controller.yaml; touch controller/topology.yaml

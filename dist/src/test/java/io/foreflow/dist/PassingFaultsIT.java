@@ -36,7 +36,7 @@ class PassingFaultsIT {
     @ParameterizedTest
     @ValueSource(strings = {"full", "read-only", "missing", "hung"})
     @Tag("long")
-    void theyRecoverFromAFaultOfAnyDirectory(String fault) throws Exception {
+    void nodesRecoverFromAFaultOfAnyDirectory(String fault) throws Exception {
         play(
                 "",
                 runningAndStarting(Stream.of("settings", "controller", "agent", "hook", "shuffle")
@@ -46,7 +46,7 @@ class PassingFaultsIT {
     /** Until it is mounted, a disk's place is an empty directory that can be written. */
     @Test
     @Tag("long")
-    void theyRecoverFromALateMount() throws Exception {
+    void nodesRecoverFromALateMount() throws Exception {
         play(
                 "",
                 Stream.of(
@@ -63,7 +63,7 @@ class PassingFaultsIT {
 
     @Test
     @Tag("long")
-    void theyRecoverFromALateNetworkAndAWrongClock() throws Exception {
+    void nodesRecoverFromALateNetworkAndAWrongClock() throws Exception {
         play(
                 OWN_CLOCKS,
                 runningAndStarting(Stream.of("no-names -", "no-address -", "clock-ahead -", "clock-behind -")));
@@ -73,7 +73,7 @@ class PassingFaultsIT {
     @ValueSource(
             strings = {"full", "read-only", "missing", "hung", "no-names", "no-address", "clock-ahead", "clock-behind"})
     @Tag("long")
-    void theyRecoverFromAFaultAtTheirVeryFirstStart(String fault) throws Exception {
+    void nodesRecoverFromAFaultAtTheirVeryFirstStart(String fault) throws Exception {
         play("export FIRST_FAULT=" + fault + "\n" + (fault.startsWith("clock") ? OWN_CLOCKS : ""), List.of());
     }
 

@@ -73,7 +73,7 @@ class RestartTogetherIT {
     }
 
     @Test
-    void theyStartFromTheArchiveOfTheirClassesAndWithoutOneThatIsDamaged() throws Exception {
+    void controllersStartFromTheArchiveOfTheirClassesAndWithoutOneThatIsDamaged() throws Exception {
         timeFirstLease("-Xlog:class+load:stderr");
         assertThat(Files.readAllLines(directory.resolve("controller0.log")))
                 .filteredOn(line -> line.contains(".ControllerNode source: "))

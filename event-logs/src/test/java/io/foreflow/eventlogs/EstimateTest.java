@@ -56,7 +56,7 @@ class EstimateTest {
     }
 
     @Test
-    void countsTheBlocksOfTheTasksOwnHostAsWaitsToo(@TempDir Path logs) throws IOException {
+    void countsTheBlocksOfTheTasksOwnHostAsWaits(@TempDir Path logs) throws IOException {
         localBytes = GB;
         stage("q", 100_000, 45, 10, 0);
 

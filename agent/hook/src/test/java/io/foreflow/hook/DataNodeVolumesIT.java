@@ -57,7 +57,7 @@ class DataNodeVolumesIT extends OnHost {
     }
 
     @Test
-    void policyThatGoesByAvailableSpaceIsSteeredToo() throws Exception {
+    void policyThatGoesByAvailableSpaceIsSteered() throws Exception {
         start(
                 List.of("dfs.datanode.fsdataset.volume.choosing.policy=" + POLICIES
                         + "AvailableSpaceVolumeChoosingPolicy"),

@@ -211,7 +211,7 @@ class FetchesIT extends OnHost {
 
     @Test
     @ExpectedToFail(value = "a lapse lets every held request go", withExceptions = TimeoutException.class)
-    void norDoesOneThatGoesWhenTheLeaseLapses() throws Exception {
+    void aRequestForAHungDiskThatGoesWhenTheLeaseLapsesDelaysNoOtherDisksFetch() throws Exception {
         expectHealthyFetchBesideHungOne(Duration.ofMinutes(1), false);
     }
 

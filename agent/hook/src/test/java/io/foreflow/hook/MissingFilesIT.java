@@ -325,7 +325,7 @@ class MissingFilesIT extends OnHost {
     /** Or the fetch keeps its place at the disk's gate, and others wait at an idle disk. */
     @Test
     @ExpectedToFail(value = "the agent hears of no answer that is put off", withExceptions = AssertionError.class)
-    void theAgentHearsThatSuchAFetchDoesNotWaitForItsDisk() throws Exception {
+    void theAgentHearsThatAFetchWithAMissingDirectoryDoesNotWaitForItsDisk() throws Exception {
         Shuffle shuffle = host.start(Line.SPARK_4, ONE_RETRY).shuffle(0, 1, 1, 1000);
         MockAgent agent = host.agent();
         Reducer reducer = host.reducer();
@@ -358,7 +358,7 @@ class MissingFilesIT extends OnHost {
     @ExpectedToFail(
             value = "a late look-up cannot tell that the disk was there for the request",
             withExceptions = AssertionError.class)
-    void norIsOneWhoseLookUpWasLateAndWhoseDiskStaysAway() throws Exception {
+    void aHeldFetchWhoseLookUpWasLateAndWhoseDiskStaysAwayIsNotRefused() throws Exception {
         Shuffle shuffle = startWithThreadsToSpare(ONE_RETRY).shuffle(1, 1, 1, 1000);
         MockAgent agent = host.agent();
         Reducer reducer = host.reducer();

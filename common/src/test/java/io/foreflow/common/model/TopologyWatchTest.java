@@ -61,7 +61,7 @@ class TopologyWatchTest {
     }
 
     @Test
-    void aFileThatRenumbersHostsIsIgnoredAtAStartToo() throws IOException {
+    void aFileThatRenumbersHostsIsIgnoredAtAStart() throws IOException {
         AcceptedTopology accepted = new AcceptedTopology(Optional.of(directory.resolve("state")));
         Path file = write(A);
         try (TopologyWatch watch = new TopologyWatch(file, accepted.startWith(file), accepted)) {

@@ -30,7 +30,7 @@ class ThisMachineTest {
     }
 
     @Test
-    void itNeverGuesses() {
+    void theReplicaOfThisMachineIsNeverGuessed() {
         for (List<Address> peers : List.of(List.of(ELSEWHERE), List.of(Address.loopback(1), Address.loopback(2)))) {
             assertThatThrownBy(() -> ThisMachine.findAmong(peers, "id")).hasMessageContaining("give 'id'");
         }

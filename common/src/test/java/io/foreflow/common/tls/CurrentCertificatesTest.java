@@ -187,7 +187,7 @@ class CurrentCertificatesTest {
     }
 
     @Test
-    void aStaleFileUndoesNoShutOutAtARestartEither() throws IOException {
+    void aStaleFileUndoesNoShutOutAtARestart() throws IOException {
         String stale = deliverAuthority();
         authority.shutOut(LOST);
         deliverAuthority();
@@ -203,7 +203,7 @@ class CurrentCertificatesTest {
 
     /** The drop reaches the node while it is down. Then each of its earlier sets of files comes back. */
     @Test
-    void aStaleFileUndoesNoDropAtARestartEither() throws IOException {
+    void aStaleFileRevivesNoDroppedAuthorityAtARestart() throws IOException {
         String firstOnly = deliverAuthority();
         String firstCertificate = Files.readString(deployed.certificate());
         String firstKey = Files.readString(deployed.key());

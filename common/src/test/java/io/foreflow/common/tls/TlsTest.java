@@ -118,7 +118,7 @@ class TlsTest {
     }
 
     @Test
-    void soDoesANodeWithoutADirectory() throws IOException {
+    void aNodeWithoutADirectoryStillRefusesWhomItHadShutOut() throws IOException {
         Authority authority = Authority.in(directory);
         String stale = Files.readString(authority.issue(SERVER).authority());
         Network stolen = Network.of(Optional.of(copy(authority.issue(FIRST))));
@@ -138,7 +138,7 @@ class TlsTest {
     /** Not even root can write through a link to nowhere, or read a record that is a folder. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void soDoesANodeThatCannotWriteOrCannotReadItsRecord(boolean unreadable) throws IOException {
+    void aNodeThatCannotWriteOrReadItsRecordStillRefusesWhomItHadShutOut(boolean unreadable) throws IOException {
         Authority authority = Authority.in(directory);
         String stale = Files.readString(authority.issue(SERVER).authority());
         Network stolen = Network.of(Optional.of(copy(authority.issue(FIRST))));

@@ -37,7 +37,7 @@ class SealTest {
     }
 
     @Test
-    void nothingPassesIfItIsSentBackWhereItCameFrom() {
+    void noMessagePassesIfItIsSentBackWhereItCameFrom() {
         byte[] digest = new ExcerptCipher(Seal.newKey()).digest(ByteString.EMPTY);
 
         assertThat(seal.verify(sealedNonce, digest)).isEmpty();

@@ -133,7 +133,7 @@ class ReceiverTest implements ControllerLinks {
     }
 
     @Test
-    void aNonceThatItNeverSentRenewsNothing() {
+    void aNonceThatTheReceiverNeverSentRenewsNothing() {
         pass(100);
         leaf.received(0, frame(13, lastNonce().getNonce() + 1), nowNanos);
         pass(60);

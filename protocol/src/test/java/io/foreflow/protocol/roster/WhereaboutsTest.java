@@ -55,7 +55,7 @@ class WhereaboutsTest {
     }
 
     @Test
-    void butNotAtAnotherAddress() throws IOException {
+    void aHostDoesNotKeepItsListedRackAtAnotherAddress() throws IOException {
         assertThat(under("127.1").look("127.1", listing("192.0.2.7")))
                 .isEqualTo(new Place("192.0.2.1", HadoopRacks.DEFAULT));
     }

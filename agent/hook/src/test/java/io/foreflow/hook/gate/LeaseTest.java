@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaseTest {
     @Test
-    void itsKeeperWakesAsEachPartEnds() {
+    void theKeeperWakesAsEachPartOfALeaseEnds() {
         Lease lease = new Lease(1000, 1000);
         lease.renew(0, true, 60);
 
@@ -46,7 +46,7 @@ class LeaseTest {
     /** Marks end at 50 ms, and holds at 100. */
     @ParameterizedTest
     @CsvSource({"0, 0, 25", "40, 43, 7", "49, 51, 0", "50, 101, 0", "100, 101, 25"})
-    void itsEnforcerSleepsThroughNoEnd(long lookedMillis, long nowMillis, long sleepMillis) {
+    void theEnforcerSleepsThroughNoEndOfALease(long lookedMillis, long nowMillis, long sleepMillis) {
         Lease lease = new Lease(1000, 1000);
         lease.renew(0, true, 50);
 

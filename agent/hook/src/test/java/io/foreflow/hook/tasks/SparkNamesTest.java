@@ -43,7 +43,7 @@ class SparkNamesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 6, 12})
-    void indexesAvoidASlowDirectoryToo(int directories) {
+    void indexFilesAvoidASlowDirectory(int directories) {
         SparkNames names = new SparkNames(directories, "ADLER32");
         double[] chances = IntStream.range(0, directories)
                 .mapToDouble(directory -> Math.min(1, directory))

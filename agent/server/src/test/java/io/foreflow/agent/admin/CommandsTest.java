@@ -91,7 +91,7 @@ class CommandsTest {
     }
 
     @Test
-    void soIsOneWithAnotherHostsCertificateWhateverItSays() throws IOException {
+    void setModeRefusesAnAgentWithAnotherHostsCertificate() throws IOException {
         Path certificates = Files.createDirectory(host.directory.resolve("certs"));
         Authority authority = Authority.in(certificates);
         authority.issue(NodeId.OPERATOR);

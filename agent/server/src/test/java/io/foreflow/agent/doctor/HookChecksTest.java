@@ -182,7 +182,7 @@ class HookChecksTest {
     }
 
     @Test
-    void wantsTheHookForMapReduceToo() throws IOException {
+    void wantsTheHookForMapReduce() throws IOException {
         framework = "hadoop";
         spark("", "spark.master local");
         host.write("conf/mapred-site.xml", "<configuration/>");
@@ -214,7 +214,7 @@ class HookChecksTest {
     }
 
     @Test
-    void norDoesItMakeUpForAShuffleServiceThatIsNotBelieved() throws IOException {
+    void aBelievedDataNodeDoesNotMakeUpForAShuffleServiceThatIsNotBelieved() throws IOException {
         var dataNode = new HookStatus.Server(2, 2, true, List.of("hdfs 3.5.0"), List.of());
         assertProblemsWith(List.of(dataNode, server(false)), "believed only about");
     }

@@ -153,7 +153,7 @@ class HookedMarksTest {
     @ExpectedToFail(
             value = "a port whose time has ended waits for every old mark",
             withExceptions = AssertionError.class)
-    void norDoesItCostALaterConnectionItsMark() {
+    void aMarkThatStaysOnAnIdleSocketCostsNoLaterConnectionItsMark() {
         steerConfirmed(1);
         host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, Steering.HASHED, 0));
         host.timers.passMillis(500);

@@ -80,7 +80,7 @@ class LyingHookTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void whateverItSaysItLeavesNothingBehind(long seed) {
+    void whateverAHookSaysItLeavesNothingBehind(long seed) {
         Random random = new Random(seed);
         Server liar = host.new Server(OWNER, false);
         for (int step = 0; step < 3000; step++) {

@@ -53,7 +53,7 @@ class SteeredAnswersTest {
     }
 
     @Test
-    void aFetchBehindOneWhoseClientHasNoRoomIsHeldBackToo() {
+    void aFetchBehindOneWhoseClientHasNoRoomIsHeldBack() {
         askSteered();
         askSteered();
 

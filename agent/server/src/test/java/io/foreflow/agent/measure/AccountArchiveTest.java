@@ -100,7 +100,7 @@ class AccountArchiveTest {
     }
 
     @Test
-    void anAgentThatIsKilledBeforeItsFirstSaveLeavesAGapToo() {
+    void anAgentThatIsKilledBeforeItsFirstSaveLeavesAGap() {
         serve(1, 100);
         start(2, new FetchMeter(shuffle -> false, 0));
 

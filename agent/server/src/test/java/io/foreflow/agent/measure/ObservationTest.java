@@ -163,7 +163,7 @@ class ObservationTest {
     }
 
     @Test
-    void norDoesAStreamThatFetchesMuchFromMemoryBeforeAndAfter() {
+    void aStreamThatFetchesMuchFromMemoryBeforeAndAfterDoesNotHideItsWait() {
         stream(0);
         FetchTiming bulk = ask(0);
         pass(10, 200 * MB, 10_000);

@@ -81,7 +81,7 @@ class AgentCommandIT {
     }
 
     @Test
-    void itRunsItsRacksRelayForAsLongAsItLives() throws Exception {
+    void anAgentRunsItsRacksRelayForAsLongAsItLives() throws Exception {
         Process process = agent.start(
                 "controllers: [%d]\nrelay: {via: [%d], listen: %<d}".formatted(host.server.getLocalPort(), host.port));
         SOON.untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), host.port).close());
@@ -117,7 +117,7 @@ class AgentCommandIT {
     }
 
     @Test
-    void itStartsWithoutItsOwnFilesOrItsStatusPort() throws Exception {
+    void anAgentStartsWithoutItsOwnFilesOrItsStatusPort() throws Exception {
         host.write("state/mode", "");
         host.write("state/admin.token", "");
         try (ServerSocket squatter = new ServerSocket(host.statusPort, 1, InetAddress.getLoopbackAddress())) {

@@ -38,7 +38,7 @@ class BookmarkTest {
     }
 
     @Test
-    void itOutlastsAChangeOfTheAuthority(@TempDir Path site) throws IOException {
+    void aPositionOutlastsAChangeOfTheAuthority(@TempDir Path site) throws IOException {
         enter(Authority.in(site));
         start().save(70);
 

@@ -69,7 +69,7 @@ class HungDiskIT {
     }
 
     @Test
-    void thatSuccessorHasTheStatusPortToo() throws Exception {
+    void theSuccessorOfAnAgentThatIsStuckOnADiskGetsTheStatusPort() throws Exception {
         Process running = first;
         for (String mode : List.of("pass-through", "observe")) {
             running.destroyForcibly();
@@ -85,7 +85,7 @@ class HungDiskIT {
     }
 
     @Test
-    void butNoAgentTakesThePortOfOneThatRuns() throws Exception {
+    void noAgentTakesTheStatusPortOfOneThatRuns() throws Exception {
         first.destroyForcibly();
         agent.start("");
 

@@ -209,7 +209,7 @@ class DataNodeTest implements BlockDisk {
 
     @Test
     @ExpectedToFail(value = "only reading its first step shows that it is cold", withExceptions = AssertionError.class)
-    void soDoesItsFirstStep() throws IOException {
+    void firstStepOfColdReadWaitsForPendingWrites() throws IOException {
         isDiskMoving = true;
         areWritesBehind = true;
         node.opened(1, call(DEVICE, 0, 30 * MB));

@@ -263,7 +263,7 @@ class OrderTest {
 
     @Test
     @ExpectedToFail(value = "the plan lacks the smallest, so it goes first", withExceptions = AssertionError.class)
-    void soItDoesAmongMore() {
+    void aSmallShuffleWaitsForAHigherPriorityAmongMoreThanAPlanHolds() {
         requirePriorityAmong(8193);
     }
 

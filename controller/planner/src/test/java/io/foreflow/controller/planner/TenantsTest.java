@@ -98,7 +98,7 @@ class TenantsTest {
     }
 
     @Test
-    void itPaysForWhatItFetchesWhileItsMapsWriteAsMuch() {
+    void aTenantPaysForWhatItFetchesWhileItsMapsWriteAsMuch() {
         cluster.demand(1, 2, 9000 * MB);
         for (int second = 1; second <= 20; second++) {
             cluster.demandAfterSending(100 * MB, 0, 1, 1000 * MB);

@@ -22,7 +22,7 @@ class LateMountTest {
     Path root;
 
     @Test
-    void nothingIsWrittenToIt() throws IOException {
+    void nothingIsWrittenToADirectoryThatWasMountedLate() throws IOException {
         Path path = root.resolve("replica");
         try (DiskStorage storage = new DiskStorage(path, Optional.empty())) {
             storage.recover();
@@ -39,7 +39,7 @@ class LateMountTest {
     }
 
     @Test
-    void evenAnIdleReplicaEndsSoThatItIsStartedOnIt() throws IOException {
+    void anIdleReplicaEndsSoThatItRestartsOnTheMountedDirectory() throws IOException {
         try (LocalCluster cluster = new LocalCluster(root, 1, id -> Network.PLAIN).startAll()) {
             cluster.commit(1, 4);
 

@@ -14,7 +14,7 @@ class TermsTest {
     }
 
     @Test
-    void thatHoldsAfterAnEarlierRecoveryToo() {
+    void aSecondRecoveryGoesBeyondTheFirstFromACopyThatWasRecoveredBefore() {
         int stored = Terms.afterRecovery(4, NOW.minusSeconds(60)) + 2;
 
         assertThat(Terms.afterRecovery(stored, NOW.plusSeconds(10)))
@@ -22,7 +22,7 @@ class TermsTest {
     }
 
     @Test
-    void theyDifferEvenIfTheCopyIsAheadOfTheClock() {
+    void twoRecoveriesGetDifferentTermsEvenIfTheCopyIsAheadOfTheClock() {
         int stored = Terms.afterRecovery(Terms.afterRecovery(4, NOW), NOW);
 
         assertThat(Terms.afterRecovery(stored, NOW.plusSeconds(70)))

@@ -315,7 +315,7 @@ class ControllerTest {
     }
 
     @Test
-    void aHostThatHasLeftTheTopologyIsGivenUpToo() {
+    void aHostThatHasLeftTheTopologyIsGivenUp() {
         rig.start(3).announce(0, 3);
         rig.pass(200);
         assertThat(ledger.size()).isEqualTo(3);

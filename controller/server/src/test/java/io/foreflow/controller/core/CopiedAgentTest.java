@@ -71,7 +71,7 @@ class CopiedAgentTest {
 
     @ParameterizedTest
     @CsvSource({"first, false", "second, true"})
-    void soDoesOneAtOnceIfTheRosterHasGivenTheHostAnotherKey(String listedKey, boolean takesOver) {
+    void anotherMachineTakesOverAtOnceIfTheRosterHasGivenTheHostAnotherKey(String listedKey, boolean takesOver) {
         original.running = false;
         original.peer.disconnected();
         Rig.Agent killed = start("192.0.2.1", 1);
@@ -118,7 +118,7 @@ class CopiedAgentTest {
     }
 
     @Test
-    void aProcessThatSaidItWasEndingKeepsItsPlaceOnlyForARestartUnderALaterLeaderToo() {
+    void underALaterLeaderAProcessThatSaidItWasEndingKeepsItsPlaceOnlyForARestart() {
         original.receiver.leave(false, rig.nowNanos);
         rig.pass(500);
         rig.controller.stopLeading();

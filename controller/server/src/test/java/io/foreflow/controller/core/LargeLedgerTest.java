@@ -37,7 +37,7 @@ class LargeLedgerTest {
     }
 
     @Test
-    void whatIsReportedMeanwhileIsAcknowledgedAtOnceAndReachesThePlannerToo() {
+    void aReportDuringATakeoverIsAcknowledgedAtOnceAndReachesThePlanner() {
         rig.controller.startLeading(2);
         rig.pass(170);
         large.receiver.ended(Fixtures.completed(0L, LIVE - 1L));

@@ -77,7 +77,7 @@ class ProductTest {
     }
 
     @Test
-    void norBeforeItsOutputIs() {
+    void aTransferIsNotAcknowledgedBeforeItsOutputIsCommitted() {
         long loggedAt = start(1, READER);
         rig.committing = false;
         writeOutput();

@@ -50,7 +50,7 @@ class StoredFormatsTest {
     }
 
     @Test
-    void soDoesALoneReplicaOf32c34be() throws IOException {
+    void aLoneReplicaOf32c34beOpensWhole() throws IOException {
         unzip("format-1", directory);
         // It does not record that it was alone.
         assertThatThrownBy(() -> open(List.of(directory))).hasMessageContaining("replica recover");

@@ -27,7 +27,7 @@ class TermAuditTest implements ReplicatedLog {
     }
 
     @Test
-    void onlyAnEpochThatItHasNotReachedCausesAnElection() {
+    void onlyAnEpochThatTheLeaderHasNotReachedCausesAnElection() {
         greet(0, 4, 1000);
         greet(0, 5, 100);
         assertThat(electedAbove).isEmpty();

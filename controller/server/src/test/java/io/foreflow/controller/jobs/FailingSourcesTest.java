@@ -121,7 +121,7 @@ class FailingSourcesTest {
     }
 
     @Test
-    void soAreASourceThatIsNotThereAndASavedFileThatIsNone(@TempDir Path directory) throws IOException {
+    void anAbsentSourceAndAnInvalidSavedFileAreToldByTheirCauses(@TempDir Path directory) throws IOException {
         assertFails("http://127.0.0.1:" + ports.next() + YARN, Cause.UNREACHABLE, "refused");
         Path saved = directory.resolve("runs.txt");
         assertFails(saved.toUri().toString(), Cause.UNREACHABLE, "No such file");

@@ -91,7 +91,7 @@ class LedgerTest {
     }
 
     @Test
-    void itsSnapshotsSuitTheEarlierReleaseUntilALaterLevelIsCommitted() throws IOException {
+    void snapshotsSuitTheEarlierReleaseUntilALaterLevelIsCommitted() throws IOException {
         List<Integer> formats = new ArrayList<>();
         Ledger upgraded = new Ledger(History.NONE);
         for (int level : List.of(2, 3, 2)) {

@@ -43,7 +43,7 @@ class ChurnIT {
     /** Nothing else may write much to that disk meanwhile. Run alone, it checks a cold JVM on any machine. */
     @Test
     @Tag("long")
-    void soItIsWhenEveryCommitWaitsForARealDisk(@TempDir Path logs) throws Exception {
+    void churnCostsNoOtherHostItsLeaseWhenEveryCommitWaitsForARealDisk(@TempDir Path logs) throws Exception {
         churn(logs, ChurnIT::assertNeverLapsed);
     }
 

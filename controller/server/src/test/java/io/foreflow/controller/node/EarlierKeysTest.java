@@ -76,7 +76,7 @@ class EarlierKeysTest {
 
     @Test
     @ExpectedToFail(value = "nothing else ties the two names together", withExceptions = AssertionError.class)
-    void soItDoesIfTheMachineHasDeletedTheKeyThatWasShutOut() throws Exception {
+    void aShutOutThatKnewOfNoEarlierKeyEndsThatKeyIfTheMachineHasDeletedTheRevokedOne() throws Exception {
         joinAndShutOutApart("b");
 
         assertThat(isRefusedOnReturning("a")).isTrue();

@@ -84,7 +84,7 @@ class LostRosterTest {
 
     @Test
     @ExpectedToFail(value = "0.3.0 tells a leader nothing but its copy's term", withExceptions = AssertionError.class)
-    void soDoesAHostOfTheLastRelease() throws Exception {
+    void aHostOf030GivesBackAnOperatorsShutOut() throws Exception {
         Host witness = cluster.join("witness");
         Roster lost = loseOperatorsShutOut(witness);
         cluster.start("");

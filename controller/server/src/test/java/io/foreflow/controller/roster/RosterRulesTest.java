@@ -78,7 +78,7 @@ class RosterRulesTest {
     }
 
     @Test
-    void suchAHostsKeyStaysOutOnceItHasBeenShutOut() throws IOException {
+    void theKeyOfAHostWhoseNumberHasGoneToOthersStaysOutOnceShutOut() throws IOException {
         giveNumberAway();
         obey(Order.newBuilder().setShutOut("a"));
         obey(Order.newBuilder().setLetIn("a"));
@@ -204,7 +204,7 @@ class RosterRulesTest {
 
     @Test
     @ExpectedToFail(value = "nothing tells that key from a new one", withExceptions = AssertionError.class)
-    void soIsOneThatComesOnlyWithANewToken() throws IOException {
+    void aKeyThat030ShutOutAndForgotIsRefusedWithANewToken() throws IOException {
         shutOutAndLetInAsTheLastRelease();
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");

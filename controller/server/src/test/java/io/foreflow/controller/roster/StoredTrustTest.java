@@ -62,7 +62,7 @@ class StoredTrustTest {
     }
 
     @Test
-    void itsLiveTokenWorksUntilTheNextVoidingAndItsVoidedOneNever() throws IOException {
+    void aStoredLiveTokenWorksUntilTheNextRevocationAndARevokedOneNever() throws IOException {
         assertThatThrownBy(() -> join("a", tokenIn("site/agent/token.pem"))).hasMessageContaining("void");
         join("a", tokenIn("later-token.pem"));
 
@@ -72,7 +72,7 @@ class StoredTrustTest {
     }
 
     @Test
-    void itsAuthorityMakesNewTokens() throws IOException {
+    void aStoredAuthorityMakesNewTokens() throws IOException {
         String text = Authority.existing(directory.resolve("site"))
                 .signer()
                 .token(UPGRADE, Duration.ofDays(1), roster.charter().getVoiding(), List.of());
@@ -85,7 +85,7 @@ class StoredTrustTest {
     }
 
     @Test
-    void aKeyThatItShutOutStaysOutEvenAfterALetIn() {
+    void aKeyThatAStoredRosterShutOutStaysOutEvenAfterALetIn() {
         X509Certificate lost = Certificates.read(filesOf("lost").tls()).own();
         assertThat(roster.objectionTo(lost)).contains("has been shut out");
 

@@ -291,7 +291,7 @@ class RelayTest {
 
     @Test
     @Tag("timed")
-    void soDoesOneBehindARelay() throws IOException {
+    void anAgentBehindARelayKeepsItsConnectionToASlowController() throws IOException {
         SlowReading reading = listenAgain();
 
         requireOneConnectionThoughSlow(reading, 2500, relayTo(controller).address());
@@ -299,7 +299,7 @@ class RelayTest {
 
     @Test
     @ExpectedToFail(value = "a trunk is given up after 3 s of silence", withExceptions = AssertionError.class)
-    void soDoesOneBehindARelayWhenAnswersTakeFourSeconds() throws IOException {
+    void anAgentBehindARelayKeepsItsConnectionWhenAnswersTakeFourSeconds() throws IOException {
         SlowReading reading = listenAgain();
 
         requireOneConnectionThoughSlow(reading, 4000, relayTo(controller).address());

@@ -345,7 +345,7 @@ class StoriesTest {
 
     @ParameterizedTest
     @CsvSource({"true, true", "false, false"})
-    void namesItStillOnceTheFilesAreGoneIfItLeftBeforeThat(boolean leavesFirst, boolean named) {
+    void stillNamesAHostThatWasCutOffBeforeTheFilesWereDeleted(boolean leavesFirst, boolean named) {
         beginTerm();
         ShuffleReport.Builder part = fetched(TrafficCounts.newBuilder().setManagedBytes(600));
         report(0, 1, part);
@@ -362,7 +362,7 @@ class StoriesTest {
 
     @ParameterizedTest
     @CsvSource({"500, true", "600000, false"})
-    void andAfterItsReturnUnlessItsAgentHasItAll(long knownAgeMillis, boolean named) {
+    void namesACutOffHostAfterItsReturnUnlessItsAgentHasEveryAccount(long knownAgeMillis, boolean named) {
         namesAHostThatWasCutOffAfterTheLastKnownFetch();
         stories.take(
                 1,
@@ -557,7 +557,7 @@ class StoriesTest {
 
     @ParameterizedTest
     @CsvSource({"10000, true", "100000, false"})
-    void andOneThatHasBeenRetiredSince(long agoMillis, boolean isPartial) {
+    void aNewLeaderDoubtsAHostThatHasBeenRetiredSinceTheShuffle(long agoMillis, boolean isPartial) {
         List<Topology.Host> hosts =
                 List.of(new Topology.Host("h0", "127.0.0.1", 0), new Topology.Host("h1", "127.0.0.2", 1, true));
         Rate rate = Rate.parse("1Gbit/s");

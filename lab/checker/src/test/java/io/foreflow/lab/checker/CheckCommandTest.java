@@ -30,7 +30,7 @@ class CheckCommandTest {
     }
 
     @Test
-    void soDoesEveryRound() throws IOException {
+    void everyRoundOfTheReportNeedsItsHistory() throws IOException {
         write("report.json", "{'runs':[" + RUNS + "],'all_runs':[" + RUNS + "," + RUNS + "]}");
         record("round1/stock");
         record("round1/foreflow");

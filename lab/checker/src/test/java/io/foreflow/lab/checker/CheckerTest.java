@@ -273,7 +273,7 @@ class CheckerTest {
 
     @ParameterizedTest
     @CsvSource({"200, false", "201, true", "60000, true"})
-    void aHookThatIsMerelySlowBreaksThePromiseWithNoFaultToo(int afterMs, boolean broken) throws IOException {
+    void aHookThatIsMerelySlowBreaksThePromiseEvenWithNoFault(int afterMs, boolean broken) throws IOException {
         assertThat(judgeMarkWithNoFault(afterMs).breaks(Promise.FALLBACK)).isEqualTo(broken);
     }
 

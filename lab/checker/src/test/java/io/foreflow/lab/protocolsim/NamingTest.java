@@ -62,7 +62,7 @@ class NamingTest {
     /** The first leader proposes a name, and its power is cut so many milliseconds later. */
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 5, 10, 20, 500})
-    void theyGainOneNameThoughTheFirstLeaderDies(int millis) {
+    void unnamedReplicasGainOneClusterNameThoughTheFirstLeaderDies(int millis) {
         world.startFor(2 * SECOND);
         long earlier = storedName(world.controllers.get(0));
         stopAndForgetTheCluster();

@@ -47,7 +47,7 @@ class OverloadTest {
     @ExpectedToFail(
             value = "only a handshake tells a slow controller from a dead connection",
             withExceptions = AssertionError.class)
-    void soDoThoseWithNoTls() {
+    void agentsWithNoTlsStopDiallingAgainWhenEveryAnswerTakesSeconds() {
         requireNoMoreDialling(false);
     }
 

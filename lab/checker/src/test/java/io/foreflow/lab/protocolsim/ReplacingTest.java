@@ -116,7 +116,7 @@ class ReplacingTest {
     }
 
     @Test
-    void aProcessThatIsReplacedBeforeTheClusterHasANameStopsToo() {
+    void aProcessThatIsReplacedBeforeTheClusterHasANameStops() {
         cutOffBeforeTheClusterHasAName();
         Life first = replaced.life;
         new Replacements(world).byCommand(new ControllerMachine(world, 2), MS);

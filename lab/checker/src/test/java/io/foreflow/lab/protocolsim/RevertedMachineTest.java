@@ -50,7 +50,7 @@ class RevertedMachineTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 10})
-    void nothingIsLostIfTheOtherFollowerHasHeardFromItSince(int secondsAlone) {
+    void nothingIsLostIfTheOtherFollowerHasHeardFromTheRevertedOneSinceItsSnapshot(int secondsAlone) {
         forgetWhatItSaysTo(List.of(leader, behind));
         world.weather.cast(Spell.betweenControllers(List.of(reverted)), secondsAlone * SECOND);
         leader.kill(true);
@@ -61,7 +61,7 @@ class RevertedMachineTest {
     }
 
     @Test
-    void itCatchesUpUnderTheSameLeader() {
+    void aRevertedFollowerCatchesUpUnderTheSameLeader() {
         forgetWhatItSaysTo(List.of(leader));
 
         world.time.demand(
@@ -73,7 +73,7 @@ class RevertedMachineTest {
     }
 
     @Test
-    void nothingIsLostIfItBootsFromTheDisk() {
+    void nothingIsLostIfARevertedFollowerBootsFromItsDisk() {
         forgetWhatItSaysTo(List.of(leader));
         leader.kill(true);
         reverted.kill(true);

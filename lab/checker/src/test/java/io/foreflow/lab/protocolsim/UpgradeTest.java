@@ -31,7 +31,7 @@ class UpgradeTest {
     }
 
     @Test
-    void theLevelRisesAsSoonAsItIsUpgraded() {
+    void theLevelRisesAsSoonAsTheLastOldReplicaIsUpgraded() {
         older.kill(false);
         older.start();
 
@@ -41,7 +41,7 @@ class UpgradeTest {
     }
 
     @Test
-    void meanwhileOfficeStaysAndTheLeaderIsHealthy() {
+    void theLeaderStaysAndIsHealthyWhileItAwaitsAnOldReplica() {
         long term = world.promises.latestTerm();
 
         world.time.runFor(90 * SECOND);
@@ -51,7 +51,7 @@ class UpgradeTest {
     }
 
     @Test
-    void itIsNotAwaitedForLongOnceItIsGone() {
+    void anOldReplicaIsNotAwaitedForLongOnceItIsGone() {
         older.kill(true);
 
         world.time.demand("all are guided", 15 * SECOND, () -> world.allLeasedAfter(0));

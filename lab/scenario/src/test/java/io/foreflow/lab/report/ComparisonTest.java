@@ -94,7 +94,7 @@ class ComparisonTest {
     }
 
     @Test
-    void aRunWhoseSwitchesWaitedForCoresSaysSoOnThePageToo() throws IOException {
+    void aRunWhoseSwitchesWaitedForCoresSaysSoOnThePage() throws IOException {
         publish(run("local", List.of(new JobSpan("a", 0, 4, false)), 100, Map.of("core_wait_share", 0.4)));
 
         assertThat(printed.toString(UTF_8)).contains("this machine, not the model, set the pace");

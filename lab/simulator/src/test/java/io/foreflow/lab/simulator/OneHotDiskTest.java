@@ -27,7 +27,7 @@ class OneHotDiskTest {
     @ExpectedToFail(
             value = "10 MB cannot read on for all that the last limit lets go",
             withExceptions = AssertionError.class)
-    void soItDoesWithVeryLittleMemory() {
+    void theDiskKeepsMostOfItsRatePastTheLastLimitWithVeryLittleMemory() {
         RunReport report =
                 play("racks: 4, hosts_per_rack: 4, reduce_slots: 24, agent_memory: 10MB, disk: {knee: 2}", 200, 25);
 
@@ -61,7 +61,7 @@ class OneHotDiskTest {
 
     @Test
     @ExpectedToFail(value = "as with Spark's limit", withExceptions = AssertionError.class)
-    void soDoesHadoopsWithVeryLittleMemory() {
+    void hadoopsDiskKeepsMostOfItsRatePastItsLastLimitWithVeryLittleMemory() {
         RunReport report = play("hadoop", "racks: 4, hosts_per_rack: 4, reduce_slots: 24, agent_memory: 10MB", 200, 60);
 
         assertThat(report.makespanS()).isLessThan(1.25 * report.boundS());

@@ -39,65 +39,65 @@ class RandomNightsTest {
     }
 
     @Test
-    void soDoesOneThatCouldEndDuringAReadOfSixSeconds() {
+    void aNightThatCouldEndDuringAReadOfSixSecondsKeepsEveryPromise() {
         check(958_238_522_357L, 1, Policy.FOREFLOW);
     }
 
     /** Each ends just after a link that has run ahead falls idle. */
     @ParameterizedTest
     @ValueSource(longs = {641_177_411_411L, 700_000_010_592L, 700_000_013_198L, 700_000_015_008L})
-    void soDoesOneThatALinkHoldsToItsBound(long seed) {
+    void aNightThatALinkHoldsToItsBoundKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesOneWhoseMapWritesTensOfGigabytes() {
+    void aNightWhoseMapWritesTensOfGigabytesKeepsEveryPromise() {
         check(641_177_411_905L, 1, Policy.FOREFLOW, Allowance.SWAMPED_DISKS);
     }
 
     @Test
-    void soDoesOneInWhichAHugeBlockComesBetweenTwoOfAnOldStream() {
+    void aNightInWhichAHugeBlockComesBetweenTwoOfAnOldStreamKeepsEveryPromise() {
         check(920_000_011_153L, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesOneInWhichOldFetchesWaitBehindAStreamOfGigabytesThatSharesItsDisk() {
+    void aNightInWhichOldFetchesWaitBehindAStreamOfGigabytesThatSharesItsDiskKeepsEveryPromise() {
         check(990_000_026_041L, 1, Policy.FOREFLOW);
     }
 
     /** A reply of 4.6 GB has one path, of 21 MB/s. */
     @Test
-    void soDoesOneWhoseLinkTakesMinutesOverOneReply() {
+    void aNightWhoseLinkTakesMinutesOverOneReplyKeepsEveryPromise() {
         check(920_000_019_704L, 1, Policy.FOREFLOW);
     }
 
     /** A reply of about 7 GB on a path of 42 MB/s, and two nights with very little memory and full uplinks. */
     @ParameterizedTest
     @ValueSource(longs = {950_000_002_764L, 700_000_006_577L, 940_000_038_909L})
-    void soDoesOneOnSlowLinks(long seed) {
+    void aNightOnSlowLinksKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     /** Their outages could make a disk seem hung, slow or full. */
     @ParameterizedTest
     @ValueSource(longs = {5_000_190, 5_000_802, 5_001_991, 5_002_709, 5_003_753, 7_000_376})
-    void soDoesOneWhoseNetworkFailsForAMinute(long seed) {
+    void aNightWhoseNetworkFailsForAMinuteKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesOneWhoseAgentRestartsWhileItsNetworkIsDown() {
+    void aNightWhoseAgentRestartsWhileItsNetworkIsDownKeepsEveryPromise() {
         check(5_004_347, 1, Policy.FOREFLOW);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {31_000_002_852L, 31_000_007_372L})
-    void soDoesOneWhoseDiskIsSlowForPartOfAMinute(long seed) {
+    void aNightWhoseDiskIsSlowForPartOfAMinuteKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesOneWhoseDiskHangsForNearlyAMinute() {
+    void aNightWhoseDiskHangsForNearlyAMinuteKeepsEveryPromise() {
         check(5_001_863, 1, Policy.FOREFLOW);
     }
 
@@ -111,65 +111,65 @@ class RandomNightsTest {
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
     @ParameterizedTest
     @ValueSource(longs = {710_000_010_128L, 2273, 3458, 4539})
-    void soDoesOneWhoseFetchesAreScattered(long seed) {
+    void aNightWhoseFetchesAreScatteredKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     /** Slow readers keep Hadoop's memory and places, and a block of 4 GB shares its disk with a long queue. */
     @ParameterizedTest
     @ValueSource(longs = {700_000_003_257L, 700_000_004_548L, 700_000_005_840L, 700_000_008_078L})
-    void soDoesOneWithLongBlocksInTheWay(long seed) {
+    void aNightWithLongBlocksInTheWayKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesOneInWhichADisksOnlyPlaceIsKeptForARequestThatReadsAnother() {
+    void aNightInWhichADisksOnlyPlaceIsKeptForARequestThatReadsAnotherKeepsEveryPromise() {
         check(810_000_006_303L, 1, Policy.FOREFLOW);
     }
 
     /** Requests whose first blocks were loaded passed the gate, and a stream that yielded kept a disk collapsed. */
     @ParameterizedTest
     @ValueSource(longs = {55_000_003_047L, 55_000_005_020L})
-    void soDoesOneWhoseDiskCouldGetTooManyStreams(long seed) {
+    void aNightWhoseDiskCouldGetTooManyStreamsKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {700_000_012_599L, 810_000_012_559L, 810_000_012_722L})
-    void soDoesOneWithLittleMemoryForRequestsThatSpanDisks(long seed) {
+    void aNightWithLittleMemoryForRequestsThatSpanDisksKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesOneInWhichTheLastLimitFloodsADisk() {
+    void aNightInWhichTheLastLimitFloodsADiskKeepsEveryPromise() {
         check(10_498, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesSuchANightWithVeryLittleMemory() {
+    void aNightInWhichTheLastLimitFloodsADiskWithVeryLittleMemoryKeepsEveryPromise() {
         check(810_000_009_681L, 1, Policy.FOREFLOW);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {940_000_029_249L, 950_000_004_995L})
-    void soDoesOneInWhichAStreamOfGigabytesHasItsDisksOnlyPlace(long seed) {
+    void aNightInWhichAStreamOfGigabytesHasItsDisksOnlyPlaceKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {700_000_022_102L, 990_000_003_068L})
-    void soDoesOneWhoseDiskHasJustUnderAMinuteOfWork(long seed) {
+    void aNightWhoseDiskHasJustUnderAMinuteOfWorkKeepsEveryPromise(long seed) {
         check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    void soDoesOneWhoseDiskHangsForMinutes() {
+    void aNightWhoseDiskHangsForMinutesKeepsEveryPromise() {
         check(810_000_007_899L, 1, Policy.FOREFLOW);
     }
 
     /** A baseline that hung would flatter the product. */
     @Test
-    void soDoTheBaselinesNights() {
+    void everyNightOfTheBaselinesEndsAndLeavesNothingBehind() {
         for (Policy policy : List.of(Policy.LOCAL, Policy.LOCAL_READAHEAD, Policy.LOCAL_ADAPTIVE, Policy.VARYS)) {
             check(1, 25, policy);
         }
@@ -178,7 +178,7 @@ class RandomNightsTest {
     /** These two may time out, and even fail a job, where no fault is. */
     @ParameterizedTest
     @EnumSource(names = {"STOCK", "HEDERA"})
-    void theOtherPoliciesDoNotBeatTheBoundEither(Policy policy) {
+    void policiesThatMayTimeOutDoNotBeatTheBound(Policy policy) {
         assertThat(LongStream.rangeClosed(1, 25)
                         .parallel()
                         .mapToObj(

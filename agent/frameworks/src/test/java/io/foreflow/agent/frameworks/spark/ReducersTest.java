@@ -54,7 +54,7 @@ class ReducersTest {
     }
 
     @Test
-    void knowsTheLineOfAPushBasedShuffleToo() {
+    void recognisesTheLogLineOfAPushBasedShuffle() {
         running(4, "1.0");
         log.line("INFO MapOutputTrackerWorker: Don't have map/merge outputs for shuffle 3, fetching them", false);
         assertThat(heard).containsExactly("3:4-5");

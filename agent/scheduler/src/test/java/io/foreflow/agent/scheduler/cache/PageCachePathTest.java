@@ -276,12 +276,12 @@ class PageCachePathTest {
     }
 
     @Test
-    void soAreTheyBesideLongBlocks() {
+    void scatteredFetchesBesideLongBlocksAreHeldForUnderAMinute() {
         assertThat(longestHoldOfScatteredFetches(24, 2)).isLessThan(60);
     }
 
     @Test
-    void soAreAThousandWithMemoryForRunsBesideThem() {
+    void aThousandScatteredFetchesWithMemoryForRunsAreHeldForUnderAMinute() {
         host.memoryBytes = 12_000 * MB;
         assertThat(longestHoldOfScatteredFetches(48, 0)).isLessThan(60);
     }

@@ -67,7 +67,7 @@ class SwampedDiskTest {
     @ExpectedToFail(
             value = "the server first sends all that the last limit has let go",
             withExceptions = AssertionError.class)
-    void suchAConnectionStillFetchesFromAnIdleDisk() {
+    void aConnectionPastItsLastLimitAtOneDiskStillFetchesFromAnIdleDisk() {
         host.disks.of(0).bytesPerSecond = MB;
         ask(1, 130, MB);
         host.runWithLastLimit(pulls, 101);
@@ -81,7 +81,7 @@ class SwampedDiskTest {
     @ExpectedToFail(
             value = "every hold ends, and the server then waits for the hung disk",
             withExceptions = AssertionError.class)
-    void soDoesOneWhoseOtherDiskHasHungForMinutes() {
+    void aConnectionWhoseOtherDiskHasHungForMinutesStillFetchesFromAnIdleDisk() {
         host.disks.of(0).hung = true;
         ask(1, 1, MB);
         host.runWithLastLimit(pulls, 101);
@@ -168,7 +168,7 @@ class SwampedDiskTest {
     }
 
     @Test
-    void soDoesOneBesideWhichAJobIsCancelled() {
+    void aBacklogStillGoesInTurnsWhenAnotherJobIsCancelled() {
         host.memoryBytes = 0;
         host.disks.of(0).bytesPerSecond = 20 * MB;
         ask(85, 10, 1_840_000);
@@ -195,12 +195,12 @@ class SwampedDiskTest {
     }
 
     @Test
-    void soDoesOneAtADiskThatHasAlwaysBeenCrowded() {
+    void aBacklogStillGoesInTurnsAtADiskThatHasAlwaysBeenCrowded() {
         aBacklogOfOverAMinuteStillGoesInTurns(20, 100, 45);
     }
 
     @Test
-    void soDoesOneThatIsReadInRunsBesideALastingCrowd() {
+    void aBacklogThatIsReadInRunsStaysHeldBesideALastingCrowd() {
         host.memoryBytes = 10_000 * MB;
         host.disks.of(0).bytesPerSecond = 40 * MB;
         ask(100, 40, 850_000);
@@ -213,7 +213,7 @@ class SwampedDiskTest {
     }
 
     @Test
-    void itIsStillReadInRunsAMinuteAfterTheLastRequest() {
+    void aBacklogIsStillReadInRunsAMinuteAfterTheLastRequest() {
         host.memoryBytes = 10_000 * MB;
         host.disks.of(0).bytesPerSecond = 10 * MB;
         ask(100, 85, MB / 10);

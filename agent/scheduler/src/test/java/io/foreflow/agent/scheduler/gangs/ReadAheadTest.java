@@ -248,7 +248,7 @@ class ReadAheadTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void soIsOneThatTasksHereHaveReadInPart(int thirdsReadHere) {
+    void aShuffleThatLocalTasksHaveReadInPartIsReadAheadAgain(int thirdsReadHere) {
         host.memoryBytes = 1000 * MB;
         List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
         Shuffle shuffle = outputs.get(0).shuffle();

@@ -59,7 +59,7 @@ class TiersTest {
 
     @ParameterizedTest
     @CsvSource({"100000, 1", "100000, 5", "2000000, 1", "2000000, 5"})
-    void itGetsMostOfTheDisk(long blockBytes, int rivals) {
+    void aJobWithAHigherPriorityGetsMostOfTheDisk(long blockBytes, int rivals) {
         host.memoryBytes = 200 * MB;
         host.disks.of(0).bytesPerSecond = 60 * MB;
         List<Job> jobs = IntStream.rangeClosed(0, rivals)
@@ -72,7 +72,7 @@ class TiersTest {
 
     @Test
     @ExpectedToFail(value = "a block that is being sent cannot be held again", withExceptions = AssertionError.class)
-    void soItDoesBesideLongBlocksThatHaveBegun() {
+    void aJobWithAHigherPriorityGetsMostOfTheDiskBesideLongBlocksThatHaveBegun() {
         host.memoryBytes = 400 * MB;
         host.disks.of(0).bytesPerSecond = 60 * MB;
         Job first = new Job(0, 20, 2 * MB);

@@ -100,16 +100,16 @@ class PausesTest implements Pauses.Watch {
     }
 
     @Test
-    void suchADiskKeepsItsRateIfNobodyElseReadsIt() {
+    void aDiskThatLinuxDoesNotCountKeepsItsRateIfNobodyElseReadsIt() {
         isCounted = false;
         aDiskThatNobodyElseReadsKeepsItsRate();
     }
 
     @Test
     @ExpectedToFail(value = "the agent cannot tell which disk is read", withExceptions = AssertionError.class)
-    void soItDoesWhileAnotherDiskIsRead() {
+    void aDiskThatLinuxDoesNotCountKeepsItsRateWhileAnotherDiskIsRead() {
         isAnotherDiskRead = true;
-        suchADiskKeepsItsRateIfNobodyElseReadsIt();
+        aDiskThatLinuxDoesNotCountKeepsItsRateIfNobodyElseReadsIt();
     }
 
     @Test

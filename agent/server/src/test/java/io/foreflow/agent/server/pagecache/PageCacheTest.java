@@ -220,7 +220,7 @@ class PageCacheTest {
     }
 
     @Test
-    void whatTheDeviceReadsForOthersIsCountedToo() throws IOException {
+    void whatTheDeviceReadsForOthersIsCounted() throws IOException {
         DiskFiles.evict(file);
         load(0, MIB);
         long before = cache.deviceBytes(0);

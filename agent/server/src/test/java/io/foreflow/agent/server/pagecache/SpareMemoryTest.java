@@ -116,7 +116,7 @@ class SpareMemoryTest {
     }
 
     @Test
-    void aGroupsWarmCacheIsSpareToo() throws IOException {
+    void aGroupsWarmCacheCountsAsSpare() throws IOException {
         write("sys/fs/cgroup/memory.max", 1000 * MIB);
         write("sys/fs/cgroup/memory.current", 1000 * MIB);
         write("sys/fs/cgroup/memory.stat", "inactive_file 0\nactive_file " + 700 * MIB + "\nfile_mapped " + 50 * MIB);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class HeldBytesTest {
     @Test
-    void itHoldsEachHostsLastWordHoweverItsDisksComeAndGoAndFewBlanks() {
+    void keepsEachHostsLastReportAndFewBlanksHoweverDisksComeAndGo() {
         SplittableRandom random = new SplittableRandom(1);
         DiskReadings readings = new DiskReadings(1e9);
         HeldBytes held = new HeldBytes();

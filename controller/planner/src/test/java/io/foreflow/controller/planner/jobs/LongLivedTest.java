@@ -139,7 +139,7 @@ class LongLivedTest {
 
     /** It may be the longest job of the batch, and only the user can say so. */
     @Test
-    void aJobThatIsLeftOutIsNamedBeforeItStartsToo() {
+    void aJobThatIsLeftOutIsNamedBeforeItStarts() {
         batch();
         IntStream.rangeClosed(1, 5).forEach(back -> ran("archive", 11.5 - 24 * back, 24.5 - 24 * back));
 

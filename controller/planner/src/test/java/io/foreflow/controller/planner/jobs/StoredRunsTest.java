@@ -368,7 +368,7 @@ class StoredRunsTest {
     /** The restore comes before their dates or after them, and the job has really run in between. */
     @ParameterizedTest
     @CsvSource({"101, 3", "2500, 3", "101, 400"})
-    void andTheJobsLaterRunsStay(int ahead, int daysLater) {
+    void aJobsLaterRunsStayWhenItsForgottenRunsWereDatedAhead(int ahead, int daysLater) {
         add("clicks", TONIGHT - DAY);
         IntStream.range(0, ahead).forEach(i -> add("clicks", TONIGHT + 365 * DAY + i));
         poll();
@@ -427,7 +427,7 @@ class StoredRunsTest {
     /** Once the other is gone, nothing else tells "load 1" from a job that is numbered afresh. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void askingAgainKeepsThemToo(int nights) {
+    void forgettingADatedJobAgainKeepsAnotherJobOfThatPattern(int nights) {
         for (int back = 1; back <= nights; back++) {
             add("load 2027-01-0" + back, TONIGHT - back * DAY);
             add("load 1", TONIGHT - back * DAY + HOUR);
@@ -444,7 +444,7 @@ class StoredRunsTest {
     }
 
     @Test
-    void evenAfterARestoreThatFindsNothingLeftToDrop() {
+    void anotherJobOfAForgottenPatternStaysAfterARestoreThatFindsNothingToDrop() {
         for (int back = 1; back <= 3; back++) {
             add("load 2027-01-0" + back, TONIGHT - back * DAY);
             add("load 1", TONIGHT - back * DAY + HOUR);
@@ -501,7 +501,7 @@ class StoredRunsTest {
     }
 
     @Test
-    void butAJobThatIsNumberedAfreshEachNightGoesWhole() {
+    void aJobThatIsNumberedAfreshEachNightIsForgottenWhole() {
         IntStream.rangeClosed(0, 3).forEach(back -> add("load " + (1045 - back), TONIGHT - back * DAY));
         poll();
         assertThat(foresight.learnt()).extracting(LearntJob::name).containsOnly("load #");

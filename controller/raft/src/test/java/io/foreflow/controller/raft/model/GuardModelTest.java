@@ -29,7 +29,7 @@ class GuardModelTest {
         "5, 1, 1, 2, 2, true",
         "5, 2, 2, 1, 1, false"
     })
-    void norDoesAnyInLargerModels(
+    void noStateOfALargerModelBreaksAPromise(
             int replicas, int candidacies, int entries, int restarts, int lostDisks, boolean replacing) {
         noStateBreaksAPromise(replicas, candidacies, entries, restarts, lostDisks, replacing);
     }
