@@ -22,7 +22,8 @@ import java.util.function.BooleanSupplier;
  * blocks, which have no transfer of their own, and one weak link that gets its hashed share of those sets a night's length.
  *
  * <p>It finds the connections by listing the host's sockets, and Linux writes their marks, so it needs nothing of a hook. While no
- * uplink is weak it does nothing. The event loop owns it. journal/around-weak-uplinks.md has what it gains.
+ * uplink is weak it does nothing, unless it is to spray the other connections' packets over all spines.
+ * The event loop owns it. journal/around-weak-uplinks.md has what it gains.
  */
 public final class Detours {
     /** A connection is hashed until it is found, which is soon against the time that a block takes on a weak link. */
@@ -49,6 +50,7 @@ public final class Detours {
 
     private final Paths paths;
     private final int dataNodePort;
+    private final boolean sprays;
     private final BooleanSupplier isActive;
     private final Timers timers;
     private final Sockets sockets;
@@ -58,19 +60,21 @@ public final class Detours {
     private List<WeakUplink> weakUplinks = List.of();
     private boolean isLooking;
 
-    public Detours(Paths paths, int dataNodePort, BooleanSupplier isActive, Timers timers) {
-        this(paths, dataNodePort, isActive, timers, new HostSockets(paths), Chores.thread("detours"));
+    public Detours(Paths paths, int dataNodePort, boolean sprays, BooleanSupplier isActive, Timers timers) {
+        this(paths, dataNodePort, sprays, isActive, timers, new HostSockets(paths), Chores.thread("detours"));
     }
 
     Detours(
             Paths paths,
             int dataNodePort,
+            boolean sprays,
             BooleanSupplier isActive,
             Timers timers,
             Sockets sockets,
             Executor listingThread) {
         this.paths = paths;
         this.dataNodePort = dataNodePort;
+        this.sprays = sprays;
         this.isActive = isActive;
         this.timers = timers;
         this.sockets = sockets;
@@ -87,7 +91,7 @@ public final class Detours {
 
     private void look() {
         detours.values().removeIf(Detour::endIfUnseen);
-        isLooking = !weakUplinks.isEmpty() || !detours.isEmpty();
+        isLooking = sprays || !weakUplinks.isEmpty() || !detours.isEmpty();
         if (isWanted()) {
             listingThread.execute(this::list);
         } else if (isLooking) {
@@ -96,7 +100,7 @@ public final class Detours {
     }
 
     private boolean isWanted() {
-        return !weakUplinks.isEmpty() && paths.areMarkedByLinux() && isActive.getAsBoolean();
+        return (sprays || !weakUplinks.isEmpty()) && paths.areMarkedByLinux() && isActive.getAsBoolean();
     }
 
     private void list() {
@@ -121,7 +125,8 @@ public final class Detours {
         paths.marksTo(peer).ifPresent(marks -> {
             int rack = paths.rackOf(peer);
             int label = Labels.aroundWeakUplinks(weakUplinks, paths.spines(), paths.ownRack(), rack, nameOf(ends));
-            if (label != Steering.HASHED && (detours.size() < CONNECTIONS_MAX || detours.containsKey(ends))) {
+            boolean isSteered = label != Steering.HASHED || (sprays && rack != paths.ownRack());
+            if (isSteered && (detours.size() < CONNECTIONS_MAX || detours.containsKey(ends))) {
                 detours.computeIfAbsent(ends, absent -> new Detour(ends, marks, rack))
                         .steer(label);
             }
@@ -153,7 +158,11 @@ public final class Detours {
 
         void steer(int label) {
             seenNanos = timers.nanoTime();
-            mark.steer(new Steering(Steering.Basis.STANDING_PLAN, label, 0), seenNanos);
+            if (label == Steering.HASHED) {
+                mark.spray(seenNanos);
+            } else {
+                mark.steer(new Steering(Steering.Basis.STANDING_PLAN, label, 0), seenNanos);
+            }
         }
 
         boolean endIfUnseen() {

@@ -186,6 +186,7 @@ final class Agent {
         this.detours = new Detours(
                 paths,
                 config.findDataNodePort(),
+                config.spray(),
                 () -> session.isActive() && session.trial().isAll(),
                 timers);
         this.tables =
