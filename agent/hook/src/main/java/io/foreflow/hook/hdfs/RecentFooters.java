@@ -2,6 +2,7 @@ package io.foreflow.hook.hdfs;
 
 import io.foreflow.hook.protocol.BlockCall;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ final class RecentFooters {
     private static final long LONG_BYTES = 128 << 10;
 
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** More are lookups and not columns. Each that the agent hears of waits for its answer. */
+    private static final int SHORT_READS_MAX = 16;
 
     /** A block displaces another that has its slot. */
     private static final int SLOTS = 1024;
@@ -30,7 +34,8 @@ final class RecentFooters {
             // The agent has loaded all of it.
             return false;
         } else if (call.end < call.fileBytes) {
-            return isRecent || call.end - call.start >= LONG_BYTES;
+            return call.end - call.start >= LONG_BYTES
+                    || (last != null && isRecent && last.shortReads.incrementAndGet() <= SHORT_READS_MAX);
         }
         // A stream asks for all the rest of the block, and may stop anywhere.
         if (readAheadBytes < LONG_BYTES) {
@@ -44,6 +49,7 @@ final class RecentFooters {
     private static final class Footer {
         final String file;
         final long readNanos;
+        final AtomicInteger shortReads = new AtomicInteger();
 
         Footer(String file, long readNanos) {
             this.file = file;

@@ -3,6 +3,7 @@ package io.foreflow.hook.hdfs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.hook.protocol.BlockCall;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecentFootersTest {
@@ -40,6 +41,14 @@ class RecentFootersTest {
         nowNanos += 5 * SECOND;
         assertThat(tells("a", 4, 65_540)).isFalse();
         assertThat(tells("a", 4, 200_000)).isTrue();
+    }
+
+    @Test
+    void theAgentHearsOfOnlySixteenLookupsAfterAFooter() {
+        tells("a", FILE_BYTES - 8, FILE_BYTES);
+
+        assertThat(IntStream.range(0, 1000).filter(i -> tells("a", 1000L * i, 1000L * i + 65_536)))
+                .hasSize(16);
     }
 
     private boolean tells(String file, long start, long end) {
