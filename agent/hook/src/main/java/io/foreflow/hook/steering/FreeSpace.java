@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
  * The rule that keeps steering from filling a disk, for one choice: a disk takes another's file only while its free space is
  * within a margin of the mean of its host's disks. Moving files does not change that mean, and without steering the fullest
  * disk would have no more than the mean. So the margin is the most space that steering can cost, even for later files that
- * cannot be steered. docs/disks.md states the rule, and journal/disk-shares.md compares others.
+ * cannot be steered. On disks of different sizes, that holds for the room before YARN's limit, which is therefore what is
+ * compared. docs/disks.md states the rule, and journal/disk-shares.md compares others.
  */
 final class FreeSpace {
     /** YARN stops using a disk that has less than this part free. It is also the largest margin, as a part of the disk. */
@@ -23,7 +24,11 @@ final class FreeSpace {
     private final long fileBytes;
     private final long[] freeBytes;
     private final long[] totalBytes;
-    private double meanFreeBytes = Double.NaN;
+
+    /** The part of each disk that is not counted as room. It is nothing once the whole host is past YARN's limit. */
+    private double uncounted = RESERVED;
+
+    private double meanRoomBytes = Double.NaN;
 
     /** A dead disk takes no other's files, whatever space it reports. */
     FreeSpace(Candidates candidates, IntPredicate isDead, long fileBytes) {
@@ -38,7 +43,7 @@ final class FreeSpace {
     boolean canTake(int directory) {
         double reserved = RESERVED * total(directory);
         double margin = Math.max(0, Math.min(reserved, left(directory) - reserved - cushion(directory)));
-        return isUsable(directory) && left(directory) + margin >= meanFree();
+        return isUsable(directory) && roomOverMean(directory) - (double) fileBytes + margin >= 0;
     }
 
     /**
@@ -48,18 +53,35 @@ final class FreeSpace {
     boolean isShort(int directory) {
         double reserved = RESERVED * total(directory);
         double limit = free(directory) >= reserved ? reserved : 0;
-        return left(directory) - limit <= cushion(directory) && free(directory) < meanFree();
+        return left(directory) - limit <= cushion(directory) && roomOverMean(directory) < 0;
     }
 
-    private double meanFree() {
-        if (Double.isNaN(meanFreeBytes)) {
-            meanFreeBytes = IntStream.range(0, freeBytes.length)
-                    .filter(this::isUsable)
-                    .mapToDouble(this::free)
-                    .average()
-                    .orElse(0);
+    private double roomOverMean(int directory) {
+        if (Double.isNaN(meanRoomBytes)) {
+            meanRoomBytes = meanRoom();
+            if (meanRoomBytes <= 0) {
+                uncounted = 0;
+                meanRoomBytes = meanRoom();
+            }
         }
-        return meanFreeBytes;
+        return free(directory) - uncountedOf(total(directory)) - meanRoomBytes;
+    }
+
+    /** The framework fills all disks alike, so it can use no more of a large one than the smallest holds. */
+    private double meanRoom() {
+        double smallest = usable().mapToDouble(this::total).min().orElse(0);
+        return usable().mapToDouble(i -> Math.min(free(i) - uncountedOf(total(i)), smallest - uncountedOf(smallest)))
+                .average()
+                .orElse(0);
+    }
+
+    /** Whole bytes, so that equal disks are exactly at their mean. */
+    private double uncountedOf(double total) {
+        return Math.rint(uncounted * total);
+    }
+
+    private IntStream usable() {
+        return IntStream.range(0, freeBytes.length).filter(this::isUsable);
     }
 
     private boolean isUsable(int directory) {
