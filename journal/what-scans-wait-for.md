@@ -75,6 +75,12 @@ The starting build took 151 s in a run with no trace.
 
 My wrong guess was that fewer waits would add up to less waiting. On a busy disk most of what is spared moves to the task's next read.
 
+## What it costs elsewhere
+
+[The older program](../experiments/scans/README.md) timed other kinds of read on one spindle, on a very crowded machine. A lone stream, a slow client and cold lookups of 64 kB were as before, and twelve streams took 14.4 to 16.0 s before and 14.5 to 15.1 after.
+
+At first the hook showed every short read for 5 s after a footer. Then 3,000 cached lookups took 9 to 18 s, against 2 to 10 before. It now shows sixteen, and they take 2 to 8.
+
 ## What is left
 
 Only more reads at once can fill the disks, and no host knows which block comes next. Spark gives a host the next task that has a replica there, so a host reads a third of its blocks of a table, and a wrong guess costs as much as a right one saves.
