@@ -22,7 +22,7 @@ The archive went from 61 to 49 MB by leaving the lab out.
 | YARN's health script | Delete it | This was done first. But YARN kills a host's containers if the script is missing, and forgets the setting only at a restart |
 | | **Ship one that does nothing** | Chosen |
 
-[The upgrade](../docs/upgrading.md#upgrading-from-020) and the way back were followed on one host with TLS, from the archive of 0.2.0, without systemd. Two real Spark applications with a
+The upgrade and the way back were followed on one host with TLS, from the archive of 0.2.0, without systemd. Two real Spark applications with a
 `repartition` ran at all times, 16 in all. No task failed or ran again, and every answer was right. The mode and a shut-out held, and `explain` gave the same figures for the old shuffles
 after both nodes had restarted.
 

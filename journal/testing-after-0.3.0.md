@@ -153,7 +153,7 @@ None of these has been shown to be a bug, or ruled out.
 | Weekly jobs with names like `pay Friday Jan 8` and `pay Thursday Jan 7` may be taken for one | Read |
 | `doctor` probes only the first far hosts, and no page says how to undo a switch's rules | Read |
 
-After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. [The manual](../docs/upgrading.md#upgrading-from-020) now has that condition.
+After a 14 s pause of the last replica of 0.2.0 during an upgrade, going back left no leader. 0.3.1's manual has that condition.
 
 ## Not reached
 

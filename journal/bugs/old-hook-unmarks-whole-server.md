@@ -11,4 +11,4 @@
 **Cost.** With that hook, a server whose time has once ended still gets no new marks until the thread returns.
 Giving the port new time while the old socket is idle was rejected on paper. That socket's mark would count again, and may be a deposed leader's.
 
-**Test.** `HookedMarksTest.aMarkThatStaysOnAnIdleSocketCostsTheOthersNothing`. `aMarkThatStaysOnAnIdleSocketCostsNoLaterConnectionItsMark` shows the cost, and is expected to fail.
+**Since.** The fix went with the support for that hook, since later hooks unmark from any thread.

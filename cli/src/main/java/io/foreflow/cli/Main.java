@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,15 +43,6 @@ public final class Main {
     private static final int READER_GONE = 141;
 
     private static final int O_NONBLOCK = 0x800;
-
-    /** What to do in place of a command of 0.2.0, which a unit or a script may still name. */
-    private static final Map<String, String> RETIRED = Map.of(
-            "supervisor",
-            "there is no supervisor since 0.3.0, and no proxy. Once no job uses the proxy's port, install this release's"
-                    + " systemd/foreflow-agent.service, or run 'foreflow agent'. See \"Upgrading from 0.2.0\" in docs/upgrading.md",
-            "drain",
-            "there is no drain since 0.3.0. An agent carries no connections, so restart it at any time:"
-                    + " 'systemctl restart foreflow-agent'. For an agent of 0.2.0, first see \"Upgrading from 0.2.0\" in docs/upgrading.md");
 
     private static final List<Class<?>> COMMANDS = List.of(
             EstimateCommand.class,
@@ -168,7 +158,7 @@ public final class Main {
             return Optional.of("'" + command
                     + "' belongs to the lab, which the archive does not hold. Run ./foreflow in a checkout");
         }
-        return Optional.ofNullable(RETIRED.get(command));
+        return Optional.empty();
     }
 
     private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parser) {

@@ -2,7 +2,6 @@ package io.foreflow.cli;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
-import io.foreflow.common.tls.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +22,7 @@ record Voidings(Path directory) {
 
     /** The next voiding must have this number at least, to end every token that was made here. */
     long nextAt(Instant now) {
-        return Stream.of(read(HEARD), read(ASSUMED), readToken("token.pem"), readToken("agent/token.pem"))
+        return Stream.of(read(HEARD), read(ASSUMED))
                 .flatMap(Optional::stream)
                 .map(outlasted -> outlasted + 1)
                 .reduce(now.getEpochSecond(), Math::max);
@@ -51,16 +50,6 @@ record Voidings(Path directory) {
                     BadInputException.describe("foreflow: the last voiding of tokens is not noted in " + directory, e));
         }
         return Math.max(known, voiding);
-    }
-
-    /** 0.3.0 and its chart made tokens with no note of them. */
-    private Optional<Long> readToken(String name) {
-        try {
-            return Optional.of(
-                    Token.voidingsOutlasted(Token.read(directory.resolve(name)).own()));
-        } catch (IOException | BadInputException none) {
-            return Optional.empty();
-        }
     }
 
     private Optional<Long> read(String name) {

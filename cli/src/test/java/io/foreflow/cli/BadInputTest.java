@@ -25,8 +25,6 @@ class BadInputTest {
             certs DIR/file --out DIR/new --controllers 0  | --controllers must be at least 1
             bench emulation --each 0s                     | --each must be at least 1ms
             down --state DIR/file                         | is not a directory
-            supervisor --config DIR/file                  | install this release's systemd/foreflow-agent.service
-            drain --all --config DIR/file                 | systemctl restart foreflow-agent
             controller --check --config DIR/file          | spines
             agent --check --config DIR/joins.yaml         | has none of spark-defaults.conf
             agent --check-here --config DIR/site.yaml     | cannot join without DIR/host.pem

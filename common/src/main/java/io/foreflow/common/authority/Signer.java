@@ -78,14 +78,11 @@ public record Signer(X509Certificate authority, PrivateKey key) {
      */
     public String token(Instant now, Duration life, long voiding, List<X509Certificate> trusted) throws IOException {
         NodeKey holder = NodeKey.create();
-        // A leader of 0.3.0 takes only a token that is dated after the last voiding.
-        long fromSeconds =
-                Math.max(now.minus(CLOCK_SKEW).getEpochSecond(), Math.min(voiding, now.getEpochSecond()) + 1);
         return sign(
                         Token.SUBJECT,
                         holder.publicKey(),
                         List.of(Token.nameAfter(voiding)),
-                        Instant.ofEpochSecond(fromSeconds),
+                        now.minus(CLOCK_SKEW),
                         now.plus(life))
                 + holder.privatePem()
                 + Pem.format(trusted);

@@ -10,11 +10,6 @@ import java.util.UUID;
  * @param name for people: the framework's application or job id, a slash, and the shuffle's number or label within it
  */
 public record Shuffle(long key, String name) {
-    /** What an application's encrypted fetches are reported as, since they do not show their shuffle. */
-    public static String encryptedName(String application) {
-        return application + "/encrypted";
-    }
-
     /** What MapReduce calls job_N, YARN lists as application_N. */
     public static String listedId(String id) {
         return id.startsWith("job_") ? "application_" + id.substring("job_".length()) : id;

@@ -63,7 +63,7 @@ public final class Spells {
         addAll(ages.stream().map(age -> nowMillis - age).toList());
     }
 
-    /** An agent that tells of no pauses, as those of 0.3.0 and their saved accounts do, is taken to have had none. */
+    /** A report with no pauses, as in the accounts that 0.3.0 saved, is taken to have had none. */
     public void addFetches(ShuffleReport report, long nowMillis) {
         if (report.getFetchingAgeMillisCount() > 0) {
             addAges(report.getFetchingAgeMillisList(), nowMillis);

@@ -29,7 +29,7 @@ public interface Orders {
     /** When the next renewal was sent, by the agent's monotonic clock. One that has no date runs from when it is read. */
     default void date(long sentNanos) {}
 
-    /** Asks for {@link Events#probed}. A hook of 0.3.0 does not answer. */
+    /** Asks for {@link Events#probed}. */
     default void probe() {}
 
     /**

@@ -209,10 +209,6 @@ public final class FrameworkConf {
         return variables;
     }
 
-    public Stream<String> hadoopValues() {
-        return site.texts();
-    }
-
     /** Logs only help, so it does without those that it cannot find. */
     List<Path> logsIfKnown() {
         try {

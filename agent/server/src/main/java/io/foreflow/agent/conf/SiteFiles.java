@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
@@ -57,10 +56,6 @@ final class SiteFiles {
             }
             return new Value(text, value.where(), text.contains("${") ? "depends on a variable" : "");
         });
-    }
-
-    Stream<String> texts() {
-        return values.values().stream().map(Value::text);
     }
 
     private void read(Path file) {

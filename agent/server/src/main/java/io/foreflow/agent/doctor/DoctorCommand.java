@@ -30,10 +30,6 @@ public final class DoctorCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
     private Path file;
 
-    /** It does nothing. The manual of 0.2.0 had it, and so do scripts. */
-    @Option(names = "--canary", hidden = true)
-    boolean canary;
-
     @Override
     public Integer call() {
         Findings findings =
@@ -86,7 +82,6 @@ public final class DoctorCommand implements Callable<Integer> {
             examineWorker(config, framework, conf, status, fileChecks);
         }
         NameNodeChecks.run(conf, hasNoDisks, status, findings);
-        config.gateway().ifPresent(left -> findings.fail(AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         config.scheduler()
                 .streamsPerDisk()
                 .ifPresent(left -> findings.warn(SchedulerSettings.STREAMS_IGNORED, SchedulerSettings.STREAMS_FIX));

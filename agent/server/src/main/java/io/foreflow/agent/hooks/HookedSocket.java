@@ -71,11 +71,6 @@ final class HookedSocket implements SocketMarks.Socket {
         order.accept(dscp);
     }
 
-    boolean isSending() {
-        Flight flight = flight();
-        return flight.packets() > 0 || flight.unsentBytes() > 0;
-    }
-
     private void noteIfUnmarked() {
         if (ordered == 0 && mark.isPresent()) {
             serverMarks.unmarked(this, confirmed > 0, clockNanos.getAsLong());

@@ -12,12 +12,9 @@ import java.util.function.LongSupplier;
 
 /**
  * The time for which the kernel lets one hook's marks pass. All connections to a port share it, so a renewal costs the same however
- * many there are. A server gets none while it is paused, or sends with a mark that it should have taken off.
+ * many there are. A server gets none while it is paused.
  */
 final class ServerMarks {
-    /** With the last renewal's time, that is under 200 ms. */
-    private static final long UNMARKING_NANOS = 50_000_000;
-
     /** Probes go out with renewals, so the second renewal after an unanswered one is withheld. */
     private static final long SILENCE_NANOS = 30_000_000;
 
@@ -31,9 +28,6 @@ final class ServerMarks {
     private final Runnable probe;
     private final LongSupplier clockNanos;
 
-    /** Only then does its silence mean anything. */
-    private boolean hasAnswered;
-
     private OptionalLong unansweredSinceNanos = OptionalLong.empty();
 
     ServerMarks(Paths paths, Runnable probe, LongSupplier clockNanos) {
@@ -44,17 +38,16 @@ final class ServerMarks {
 
     /** The answer may only have been read late, so a renewal that was withheld follows at once. */
     void probed(long nowNanos) {
-        hasAnswered = true;
         unansweredSinceNanos = OptionalLong.empty();
         ports.values().forEach(port -> port.renew(nowNanos));
     }
 
     private boolean isPaused(long nowNanos) {
-        return hasAnswered && nowNanos - unansweredSinceNanos.orElse(nowNanos) >= SILENCE_NANOS;
+        return nowNanos - unansweredSinceNanos.orElse(nowNanos) >= SILENCE_NANOS;
     }
 
     void renew(long nowNanos) {
-        if (unansweredSinceNanos.isEmpty() && (hasAnswered ? !ports.isEmpty() : paths.areMarked())) {
+        if (unansweredSinceNanos.isEmpty() && !ports.isEmpty()) {
             unansweredSinceNanos = OptionalLong.of(nowNanos);
             probe.run();
         }
@@ -66,7 +59,7 @@ final class ServerMarks {
         Port port = ports.computeIfAbsent(socket.server.getPort(), number -> new Port(socket.server, nowNanos));
         boolean allowed = port.hasTime(nowNanos)
                 && (port.marked.contains(socket) || !isPaused(nowNanos))
-                && !port.unmarking.containsKey(socket)
+                && !port.unmarking.contains(socket)
                 && port.name(dscp);
         if (allowed) {
             port.marked.add(socket);
@@ -84,7 +77,7 @@ final class ServerMarks {
     void unmarked(HookedSocket socket, boolean stillHasOne, long nowNanos) {
         Port port = ports.computeIfAbsent(socket.server.getPort(), number -> new Port(socket.server, nowNanos));
         if (stillHasOne) {
-            port.unmarking.putIfAbsent(socket, nowNanos);
+            port.unmarking.add(socket);
         } else {
             port.unmarking.remove(socket);
         }
@@ -108,8 +101,8 @@ final class ServerMarks {
     private final class Port {
         final InetSocketAddress server;
         final Set<HookedSocket> marked = new HashSet<>();
-        /** Since when each has kept a mark against its order. */
-        final Map<HookedSocket, Long> unmarking = new HashMap<>();
+        /** Those whose mark the hook has yet to take off. */
+        final Set<HookedSocket> unmarking = new HashSet<>();
         /** The kernel clears only marks that it has been told of. */
         final BitSet named = new BitSet();
 
@@ -132,20 +125,13 @@ final class ServerMarks {
         void renew(long nowNanos) {
             long nextEndNanos = marksEndNanos(nowNanos);
             long gainNanos = nextEndNanos - endNanos;
-            if (hasTime(nowNanos) && (gainNanos < -SAME_END_NANOS || (gainNanos > SAME_END_NANOS && obeys(nowNanos)))) {
+            if (hasTime(nowNanos)
+                    && (gainNanos < -SAME_END_NANOS || (gainNanos > SAME_END_NANOS && !isPaused(nowNanos)))) {
                 endNanos = nextEndNanos;
                 for (int dscp : named.stream().toArray()) {
                     named.set(dscp, tell(dscp));
                 }
             }
-        }
-
-        /** A hook of 0.3.0 unmarks on the connection's own thread, which may wait long for a disk. */
-        private boolean obeys(long nowNanos) {
-            return !isPaused(nowNanos)
-                    && unmarking.entrySet().stream()
-                            .noneMatch(late -> nowNanos - late.getValue() >= UNMARKING_NANOS
-                                    && late.getKey().isSending());
         }
 
         void end(long nowNanos) {

@@ -222,8 +222,6 @@ final class Agent {
                 .streamsPerDisk()
                 .ifPresent(
                         left -> LOG.warn("{}: {}", SchedulerSettings.STREAMS_IGNORED, SchedulerSettings.STREAMS_FIX));
-        config.gateway()
-                .ifPresent(left -> LOG.error("{}. Fix: {}", AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         problems.bindTo(statusServer.metrics());
         List<UnboundOutput> inherited = handover.map(Handover::take).orElse(List.of());
         loop.execute(() -> session.scheduler().inherit(inherited));

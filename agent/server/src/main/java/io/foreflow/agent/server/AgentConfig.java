@@ -9,7 +9,6 @@ import io.foreflow.agent.steering.Steered;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
-import io.foreflow.common.settings.Ignored;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.protocol.relay.RelaySettings;
@@ -87,17 +86,8 @@ public record AgentConfig(
         Optional<Path> history,
 
         @Setting("Where to serve metrics, health and status.")
-        Optional<Address> status,
-
-        @Setting("The proxy of 0.2.0, which is gone. See [the upgrade](upgrading.md#upgrading-from-020).")
-        Optional<Ignored> gateway) {
+        Optional<Address> status) {
     private static final int USUAL_DATA_NODE_PORT = 9866;
-
-    public static final String GATEWAY_IGNORED =
-            "'gateway' is ignored, since the agent is no proxy any more, so a job that still fetches from its port fails";
-
-    public static final String GATEWAY_FIX =
-            "send jobs to the shuffle service's own port, and then delete 'gateway'. See \"Upgrading from 0.2.0\" in docs/upgrading.md";
 
     public AgentConfig {
         if (join.isPresent() ? topology.isPresent() || givenTls.isPresent() : topology.isEmpty() || number.isEmpty()) {
@@ -151,8 +141,7 @@ public record AgentConfig(
                 cache,
                 givenTls,
                 history,
-                status,
-                gateway);
+                status);
     }
 
     /** The file's, or this host's copy of the roster. */

@@ -112,15 +112,6 @@ class DoctorTest {
     }
 
     @Test
-    void namesTheStepThatTheSettingsOfAProxyNeed() throws IOException {
-        assertProblems("""
-                gateway:
-                  services:
-                    - {port: 13562, listen: "0.0.0.0:13572", server: 13562}
-                  proxy: {front: 13573, listen: 13574, ports: [13562], agent_port: 13572}""", "Upgrading from 0.2.0");
-    }
-
-    @Test
     void namesCertificatesThatAreAnothersOrForeignOrExpired() throws IOException {
         Authority authority = Authority.in(host.directory.resolve("certs"));
         authority.issue(new NodeId(NodeId.Role.AGENT, 0));

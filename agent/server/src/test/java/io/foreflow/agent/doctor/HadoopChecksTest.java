@@ -20,10 +20,7 @@ class HadoopChecksTest {
         "reduce.shuffle.read.timeout, 3000, WARN",
         "reduce.shuffle.read.timeout, 0, ''",
         "shuffle.max.connections, 0, ''",
-        "shuffle.max.connections, 50, NOTE",
-        "reduce.java.opts, -DproxyHost=127.0.0.1 -DproxyPort=13573, FAIL",
-        "reduce.java.opts, -Dhttp.proxyHost=squid -Dhttp.proxyPort=3128, ''",
-        "admin.reduce.child.java.opts, -Dforeflow.proxy=127.0.0.1:13573, NOTE"
+        "shuffle.max.connections, 50, NOTE"
     })
     void judgesEachSettingByTheHarmThatItDoes(String key, String value, String levels, @TempDir Path conf)
             throws IOException {

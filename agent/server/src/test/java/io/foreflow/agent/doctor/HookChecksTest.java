@@ -242,7 +242,7 @@ class HookChecksTest {
     }
 
     @Test
-    void failsForJobsThatStillFetchFromThePortOfAProxyThatHasGone() throws IOException {
+    void failsForJobsThatFetchFromAnotherPortThanTheShuffleServices() throws IOException {
         int server = host.server.getLocalPort();
         spark(
                 "SPARK_WORKER_OPTS='-Dspark.shuffle.service.port=" + server + " " + option + "'",

@@ -127,6 +127,8 @@ final class HookedHost {
         final List<Integer> marks = new ArrayList<>();
         private final Map<Long, Integer> released = new HashMap<>();
 
+        boolean answersProbes = true;
+
         Server(int uid, boolean trusted) {
             agent = hooks.admit(this, uid, trusted, calls::callsOf);
             agent.hello(1, 4242);
@@ -190,6 +192,13 @@ final class HookedHost {
         @Override
         public void release(long stream, int chunk) {
             released.merge(stream, chunk, Math::max);
+        }
+
+        @Override
+        public void probe() {
+            if (answersProbes) {
+                agent.probed();
+            }
         }
 
         @Override

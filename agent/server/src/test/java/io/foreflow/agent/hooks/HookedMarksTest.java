@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steers a real connection, whose server's end stands for one in a hooked server. */
 class HookedMarksTest {
@@ -150,43 +149,11 @@ class HookedMarksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a port whose time has ended waits for every old mark",
-            withExceptions = AssertionError.class)
-    void aMarkThatStaysOnAnIdleSocketCostsNoLaterConnectionItsMark() {
-        steerConfirmed(1);
-        host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, Steering.HASHED, 0));
-        host.timers.passMillis(500);
-
-        server.agent.connected(2, "toy", local, remote);
-        server.fetch(2, "app", 1);
-        host.session.actions().steer(host.fetches.get(1), SECOND_SPINE);
-
-        assertThat(server.marks).endsWith(ITS_MARK);
-    }
-
-    @Test
-    void aServerThatKeepsOneMarkAgainstItsOrderIsRenewedNoMore() throws IOException {
-        steerConfirmed(2);
-
-        host.session.actions().steer(host.fetches.get(0), new Steering(Steering.Basis.ASSIGNMENT, Steering.HASHED, 0));
-        assertThat(server.marks).containsExactly(ITS_MARK, ITS_MARK, 0);
-        fillSocket();
-        host.timers.passMillis(50);
-        takeRenewedMillis();
-        host.timers.passMillis(500);
-
-        assertThat(takeRenewedMillis()).containsOnly(0);
-    }
-
-    @Test
     void aServerThatFallsSilentIsRenewedNoMore() throws IOException {
         steerConfirmed(1);
-        for (int probe = 0; probe < 20; probe++) {
-            host.timers.passMillis(20);
-            server.agent.probed();
-        }
+        host.timers.passMillis(400);
         assertThat(server.marks).containsExactly(ITS_MARK);
+        server.answersProbes = false;
         host.timers.passMillis(40);
         takeRenewedMillis();
 

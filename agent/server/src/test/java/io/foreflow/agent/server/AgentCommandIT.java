@@ -109,14 +109,6 @@ class AgentCommandIT {
     }
 
     @Test
-    void theSettingsOfAProxyStartItAndGetAnError() throws Exception {
-        agent.start("gateway: {services: [{port: 7339, listen: 7339, server: 7337}]}");
-
-        assertThat(agent.log()).containsPattern("ERROR.*'gateway' is ignored.*Upgrading from 0.2.0");
-        agent.connectHook("spark");
-    }
-
-    @Test
     void anAgentStartsWithoutItsOwnFilesOrItsStatusPort() throws Exception {
         host.write("state/mode", "");
         host.write("state/admin.token", "");

@@ -340,7 +340,7 @@ public final class Watchdog {
                             its.getFit(),
                             its.getRunning(),
                             its.getCopes(),
-                            its.hasAuthoritySeconds() ? its.getAuthoritySeconds() : authoritySeconds,
+                            its.getAuthoritySeconds(),
                             BitSet.valueOf(its.getReached().toByteArray()),
                             its.getLeaderless() ? OptionalLong.empty() : OptionalLong.of(its.getSyncNanos()),
                             looks));

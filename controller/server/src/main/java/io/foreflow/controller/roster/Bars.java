@@ -74,7 +74,6 @@ final class Bars {
                     if (roster.barsName(member.getName())) {
                         return member.toBuilder()
                                 .setState(Member.State.SHUT_OUT)
-                                .setShutOutAs(member.getName())
                                 .build();
                     }
                     Member free = member.toBuilder().clearShutOutAs().build();

@@ -153,7 +153,7 @@ final class Desk {
             term = leading;
             listeningNanos = clockNanos.getAsLong();
             heardNanosByName.clear();
-            commit(rules().reconcile());
+            commit(rules().migrate());
             updateCharter();
         }
         return leading != 0;

@@ -149,17 +149,9 @@ record RosterRules(Roster roster, Instant now) {
         return usable(enforce(merged.members(), merged.charter()));
     }
 
-    /** Makes the bars agree with what a leader of 0.3.0 has shut out or let in, which it does by hosts' states alone. */
-    RosterChange reconcile() {
+    /** Migrates the shut-outs that 0.3.0 stored, which are only in hosts' states. */
+    RosterChange migrate() {
         Charter charter = roster.charter();
-        for (Member member : roster.members()) {
-            String name = member.getShutOutAs();
-            if (!name.isEmpty()
-                    && !(member.getState() == Member.State.SHUT_OUT
-                            && member.getName().equals(name))) {
-                charter = Bars.lift(charter, name);
-            }
-        }
         for (Member member : roster.members()) {
             if (member.getState() == Member.State.SHUT_OUT && !Bars.cover(charter, member)) {
                 charter = Bars.add(charter, member.getName(), roster.members());
@@ -268,7 +260,7 @@ record RosterRules(Roster roster, Instant now) {
     /** Bars the key of a host that was shut out with no note of that key, now that its certificate shows it. */
     RosterChange recognise(String name, X509Certificate credential) {
         boolean mayBeLetIn = roster.numberedBy(credential)
-                .filter(entry -> wasLetInByLastRelease(entry, name))
+                .filter(entry -> isStoredAsLetIn(entry, name))
                 .isPresent();
         if (Certificates.nodeOf(credential).isEmpty()
                 || !(mayBeLetIn || roster.barsName(name))
@@ -283,7 +275,7 @@ record RosterRules(Roster roster, Instant now) {
     }
 
     /**
-     * 0.3.0 noted no other keys, so its shut-outs spared a machine's earlier names. This bars the key of a host that now shows such a
+     * 0.3.0 stored no other keys, so its shut-outs spare a machine's earlier names. This bars the key of a host that now shows such a
      * shut-out's key, and is listed at that one's address or before it. A copy that has the key from an image comes after.
      */
     RosterChange recogniseEarlierName(Claim claim, Member own) {
@@ -302,8 +294,8 @@ record RosterRules(Roster roster, Instant now) {
                 .orElseGet(() -> change(List.of()));
     }
 
-    /** 0.3.0 does not note what a host joined with, and leaves a name with no key only by a let-in. */
-    private boolean wasLetInByLastRelease(Member entry, String name) {
+    /** 0.3.0 did not store what a host joined with, and left a name with no key only by a let-in. */
+    private boolean isStoredAsLetIn(Member entry, String name) {
         return entry.getKeyDigest().isEmpty()
                 && entry.getName().equals(name)
                 && entry.getVoidFrom() == 0

@@ -17,7 +17,6 @@ import java.util.List;
  * Puts one shuffle's measurements into words. Every sentence rests on something that an agent counted or timed, and what
  * is inferred says so.
  *
- * @param encryptedBytes what its application fetched over encrypted connections since the shuffle was first seen
  * @param neighbours other shuffles that its slowest disk's host was serving at the same time
  * @param knowsLinks whether this leader has watched the uplinks since the first fetch
  * @param cutOffRacks its racks that have no working uplink now
@@ -29,7 +28,6 @@ import java.util.List;
  */
 record Explanation(
         Measured shuffle,
-        long encryptedBytes,
         List<String> neighbours,
         List<DiskFault> diskFaults,
         boolean knowsLinks,
@@ -83,16 +81,13 @@ record Explanation(
             return "no fetch recognised: shuffle files cannot be read on " + some(unreadableHosts);
         }
         return switch (state) {
-            case NOT_STARTED ->
-                encryptedBytes > 0 ? "no fetch seen: its application encrypts" : "no reducer has started";
+            case NOT_STARTED -> "no reducer has started";
             case STARTING -> "reducers have started, and no fetch has been seen yet";
             case NOT_MANAGED ->
-                encryptedBytes > 0
-                        ? "encrypted: its fetches cannot be seen"
-                        : shuffle.passedThrough()
-                                ? "not managed: pass-through"
-                                : (shuffle.loadedBytes() > 0 ? "only read ahead" : "not managed")
-                                        + ": no fetch reached an agent";
+                shuffle.passedThrough()
+                        ? "not managed: pass-through"
+                        : (shuffle.loadedBytes() > 0 ? "only read ahead" : "not managed")
+                                + ": no fetch reached an agent";
             case FETCHING -> describe(shuffle.open());
             case IDLE -> "no fetch for " + seconds((nowMillis - shuffle.lastFetchMillis()) / 1e3);
             case FINISHED -> "finished";
@@ -216,10 +211,7 @@ record Explanation(
     }
 
     private String whyUnseen() {
-        if (encryptedBytes > 0) {
-            return "Its application's connections are encrypted, so agents cannot tell which fetches are this"
-                    + " shuffle's.";
-        } else if (shuffle.passedThrough()) {
+        if (shuffle.passedThrough()) {
             return "Not managed: agents were in pass-through mode, in which they do not look at fetches.";
         } else if (!unreadableHosts.isEmpty()) {
             return "No agent has recognised a fetch of it.";

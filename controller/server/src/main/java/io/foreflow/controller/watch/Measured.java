@@ -5,7 +5,6 @@ import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -43,12 +42,6 @@ public record Measured(
         List<Place> slowestSenders,
         List<Place> slowestReceivers,
         Open open) {
-
-    public Measured {
-        // A leader of 0.3.0 gives neither.
-        slowestReceivers = Objects.requireNonNullElse(slowestReceivers, List.of());
-        fetchingMillis = Objects.requireNonNullElse(fetchingMillis, List.of(firstFetchMillis, lastFetchMillis));
-    }
 
     /** For how long reducers waited at a host, or at one of its disks. */
     public record Place(int host, String name, double seconds) {}

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What agents measured of one shuffle, and the same in words.
  *
- * @param name the application's id, a slash, and the shuffle's number or "encrypted"
+ * @param name the application's id, a slash, and the shuffle's number
  * @param application the name that people know it by, or empty
  * @param tenant empty once the shuffle has left the plan
  * @param place its place in the plan's order from 1, or 0 if it has none

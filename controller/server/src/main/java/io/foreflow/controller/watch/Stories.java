@@ -424,7 +424,6 @@ final class Stories {
         String application = Shuffle.applicationOf(found.name);
         Explanation words = new Explanation(
                 found.sum,
-                encryptedBytes(application, found.sum, nowMillis),
                 neighbours(found, nowMillis),
                 disks.during(found.sum.shifted(aheadMillis.getAsLong())),
                 links.wereWatchedThroughout(found.sum),
@@ -450,13 +449,6 @@ final class Stories {
                 !words.unheardHosts().isEmpty() || !words.unreadableHosts().isEmpty() || found.sum.passedThrough(),
                 words.summary(),
                 words.sentences());
-    }
-
-    private long encryptedBytes(String application, Measured shuffle, long nowMillis) {
-        ShuffleTally encrypted = tallies.get(Shuffle.encryptedName(application));
-        return encrypted == null || !encrypted.sum(nowMillis).overlaps(shuffle.firstSeenMillis(), nowMillis)
-                ? 0
-                : encrypted.sum(nowMillis).traffic().encryptedBytes();
     }
 
     private List<String> neighbours(Found found, long nowMillis) {

@@ -19,12 +19,14 @@ class AuthorityNotesTest {
             Fitness.newBuilder().setFit(true).setReached(ByteString.copyFrom(new byte[] {0b11111}));
 
     @Test
-    void aPeerOfTheLastReleaseNamesNoAuthorityAndGetsOffice() {
+    void aFitterPeerWithTheSameAuthorityGetsLeadership() {
+        peer.setAuthoritySeconds(1000);
+
         assertThat(callsOnTheLog()).contains("resign");
     }
 
     @Test
-    void oneThatSaysItHasNoKeyWouldHandOfficeBackAndGetsNone() {
+    void aPeerWithNoKeyWouldHandLeadershipBackAndGetsNone() {
         peer.setAuthoritySeconds(0);
 
         assertThat(callsOnTheLog()).doesNotContain("resign");

@@ -82,24 +82,6 @@ class LostRosterTest {
                 .isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "0.3.0 tells a leader nothing but its copy's term", withExceptions = AssertionError.class)
-    void aHostOf030GivesBackAnOperatorsShutOut() throws Exception {
-        Host witness = cluster.join("witness");
-        Roster lost = loseOperatorsShutOut(witness);
-        cluster.start("");
-
-        patiently()
-                .until(
-                        () -> cluster.refusalOf(
-                                witness.certificates(),
-                                cluster.claim("witness", "witness").setLostTerm(1)),
-                        String::isEmpty);
-
-        assertThat(cluster.roster().extent().getRevocations())
-                .isEqualTo(lost.extent().getRevocations());
-    }
-
     /** With the longer names, it fills more than one entry of the log too. */
     @ParameterizedTest
     @ValueSource(ints = {30, 200})

@@ -169,33 +169,17 @@ class RosterRulesTest {
                 .setState(Member.State.SHUT_OUT)
                 .build();
         roster = roster.with(rules().change(List.of(stored), roster.charter()));
-        roster = roster.with(rules().reconcile());
+        roster = roster.with(rules().migrate());
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.2")).hasMessageContaining("a is shut out");
         obey(Order.newBuilder().setLetIn("a"));
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
     }
 
-    /** That release changes the entry, and keeps the fields that it does not know. Its number may go to another host. */
-    @ParameterizedTest
-    @ValueSource(strings = {"a", "successor"})
-    void aLetInByTheLastReleaseStandsAfterAnUpgradeAndTheOldKeyStaysOut(String listedName) throws IOException {
-        join("a", "r0", "192.0.2.1");
-        obey(Order.newBuilder().setShutOut("a"));
-        changeAsTheLastRelease(roster.members().get(0).toBuilder()
-                .setState(Member.State.RETIRED)
-                .clearKeyDigest()
-                .setName(listedName));
-        makeToken(now);
-
-        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
-        join("a", "r0", "192.0.2.2");
-    }
-
     /** An agent tries its own certificate before its token. */
     @Test
-    void aKeyThatTheLastReleaseShutOutAndForgotIsBarredOnceItsCertificateIsShown() throws IOException {
-        X509Certificate old = shutOutAndLetInAsTheLastRelease();
+    void aKeyThat030ShutOutAndForgotIsBarredOnceItsCertificateIsShown() throws IOException {
+        X509Certificate old = shutOutAndLetInAs030Did();
         roster = roster.with(rules().recognise("a", old));
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
@@ -205,27 +189,9 @@ class RosterRulesTest {
     @Test
     @ExpectedToFail(value = "nothing tells that key from a new one", withExceptions = AssertionError.class)
     void aKeyThat030ShutOutAndForgotIsRefusedWithANewToken() throws IOException {
-        shutOutAndLetInAsTheLastRelease();
+        shutOutAndLetInAs030Did();
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("key was shut out");
-    }
-
-    @Test
-    void joiningUnderTheLastReleaseLiftsNoShutOutThatItCouldNotSee() throws IOException {
-        obey(Order.newBuilder().setShutOut("a"));
-        changeAsTheLastRelease(Member.newBuilder().setName("a").setAddress("192.0.2.1"));
-
-        assertThat(roster.members()).map(Member::getState).containsExactly(Member.State.SHUT_OUT);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 3, 200_000})
-    void aTokenIsDatedAfterTheVoidingThatItFollowsAsTheLastReleaseRequires(int secondsLater) throws IOException {
-        obey(Order.newBuilder().setVoidTokens(true));
-        makeToken(now.plusSeconds(secondsLater));
-
-        assertThat(token.getNotBefore().toInstant().getEpochSecond())
-                .isGreaterThan(roster.charter().getVoiding());
     }
 
     @Test
@@ -291,17 +257,16 @@ class RosterRulesTest {
         return Certificates.parse(certificate).get(0);
     }
 
-    private X509Certificate shutOutAndLetInAsTheLastRelease() throws IOException {
+    private X509Certificate shutOutAndLetInAs030Did() throws IOException {
         obey(Order.newBuilder().setVoidTokens(true));
-        changeAsTheLastRelease(
-                Member.newBuilder().setName("a").setAddress("192.0.2.1").setState(Member.State.RETIRED));
+        changeAs030Did(Member.newBuilder().setName("a").setAddress("192.0.2.1").setState(Member.State.RETIRED));
         makeToken(now);
         return certifyFirstHost();
     }
 
-    private void changeAsTheLastRelease(Member.Builder entry) {
+    private void changeAs030Did(Member.Builder entry) {
         roster = roster.with(rules().change(List.of(entry.build()), roster.charter()));
-        roster = roster.with(rules().reconcile());
+        roster = roster.with(rules().migrate());
     }
 
     private void makeTokenThatNamesNoVoiding() throws IOException {

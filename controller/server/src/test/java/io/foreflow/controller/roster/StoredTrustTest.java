@@ -43,7 +43,7 @@ class StoredTrustTest {
         roster = StoredDirectories.open(List.of(directory.resolve("replica")))
                 .get(0)
                 .roster();
-        roster = roster.with(rules().reconcile());
+        roster = roster.with(rules().migrate());
     }
 
     @Test

@@ -93,9 +93,6 @@ class StoriesTest {
         nowMillis += 20_000;
         assertThat(story().state()).isEqualTo(State.NOT_MANAGED);
         assertThat(text()).contains("4 reducers started", "have no hook").doesNotContain("disk", "scheduled");
-
-        report(1, 1, fetched(TrafficCounts.newBuilder().setEncryptedBytes(500)).setName("app/encrypted"));
-        assertThat(story().summary()).isEqualTo("encrypted: its fetches cannot be seen");
     }
 
     @Test
@@ -126,11 +123,6 @@ class StoriesTest {
         report(1, 1, loaded);
         nowMillis += 20_000;
         assertThat(story().summary() + text()).contains("read 800 B ahead").doesNotContainIgnoringCase("not managed");
-
-        report(1, 1, fetched(TrafficCounts.newBuilder().setEncryptedBytes(500)).setName("app/encrypted"));
-        assertThat(story().summary() + text())
-                .contains("read 800 B ahead", "encrypted")
-                .doesNotContainIgnoringCase("not managed");
     }
 
     @Test
