@@ -22,7 +22,7 @@ data:
   authority.pem: {{ $authority.Cert | b64enc }}
   authority.key: {{ $authority.Key | b64enc }}
   token.pem: {{ print $token.Cert $token.Key $authority.Cert | b64enc }}
-  # Helm's tokens go by their dates. A voiding goes beyond this, the latest of them, whatever the clocks say.
+  # Helm's tokens go by their dates. A token revocation goes beyond this, the latest of them, whatever the clocks say.
   voiding-assumed: {{ max $latest (sub (now | unixEpoch) 1) | toString | b64enc }}
   operator0.pem: {{ $operator.Cert | b64enc }}
   operator0.key: {{ $operator.Key | b64enc }}

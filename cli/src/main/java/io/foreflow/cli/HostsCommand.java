@@ -6,10 +6,10 @@ import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.protocol.roster.RosterClient;
-import io.foreflow.wire.roster.Bar;
-import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.Revocation;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -82,8 +82,10 @@ final class HostsCommand implements Callable<Integer> {
         if (settings.value().join().isEmpty()) {
             throw settings.errorAt("this cluster's hosts are in its topology file", "topology");
         }
-        Voidings voidings = new Voidings(certificates);
-        Order order = change.order.setVoidingMin(voidings.nextAt(Instant.now())).build();
+        TokenRevocations tokenRevocations = new TokenRevocations(certificates);
+        Order order = change.order
+                .setTokenRevocationMin(tokenRevocations.nextAt(Instant.now()))
+                .build();
         Roster roster = RosterClient.askAsOperator(settings.value().controllers(), certificates, order);
         List<Member> members = roster.members();
         int width = members.stream()
@@ -100,8 +102,8 @@ final class HostsCommand implements Callable<Integer> {
                 Scalars.format(member.getState()),
                 Instant.ofEpochSecond(member.getSinceSeconds()),
                 member.getRackName()));
-        List<String> unlisted = roster.standingBars()
-                .map(Bar::getName)
+        List<String> unlisted = roster.standingRevocations()
+                .map(Revocation::getName)
                 .filter(name -> members.stream()
                         .noneMatch(member ->
                                 member.getName().equalsIgnoreCase(name) && member.getState() == Member.State.SHUT_OUT))
@@ -120,7 +122,7 @@ final class HostsCommand implements Callable<Integer> {
             reportOtherKeys(order.getShutOut(), roster);
         }
         if (order.hasShutOut() || order.hasVoidTokens()) {
-            voidings.hear(roster.charter().getVoiding());
+            tokenRevocations.hear(roster.policy().getTokenRevocation());
             System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");
         }
         if (unlisted.contains(order.getShutOut())
@@ -133,16 +135,16 @@ final class HostsCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** The shut-out is the charter's last change, and the entries that have lost their keys by it have its version. */
+    /** The shut-out is the policy's last change, and the entries that have lost their keys by it have its version. */
     private static void reportOtherKeys(String shutOut, Roster after) {
-        Charter charter = after.charter();
-        List<ByteString> barred = charter.getBarsList().stream()
-                .filter(bar -> bar.getVoiding() == charter.getVoiding())
-                .flatMap(bar -> bar.getKeyDigestsList().stream())
+        ClusterPolicy policy = after.policy();
+        List<ByteString> revoked = policy.getRevocationsList().stream()
+                .filter(revocation -> revocation.getTokenRevocation() == policy.getTokenRevocation())
+                .flatMap(revocation -> revocation.getKeyDigestsList().stream())
                 .toList();
         List<String> others = Stream.concat(
-                        after.members().stream().filter(member -> member.getVersion() == charter.getVersion()),
-                        after.predecessors().filter(member -> barred.contains(member.getKeyDigest())))
+                        after.members().stream().filter(member -> member.getVersion() == policy.getVersion()),
+                        after.predecessors().filter(member -> revoked.contains(member.getKeyDigest())))
                 .map(Member::getName)
                 .filter(name -> !name.equalsIgnoreCase(shutOut))
                 .distinct()

@@ -40,28 +40,29 @@ final class TokenCommand implements Runnable {
             Signer signer = Authority.existing(directory).signer();
             List<X509Certificate> trusted = Certificates.listedIn(
                     TlsFiles.in(directory, TlsFiles.AUTHORITY).authority());
-            System.out.print(signer.token(Instant.now(), Duration.ofDays(days), findLastVoiding(), trusted));
+            System.out.print(signer.token(Instant.now(), Duration.ofDays(days), findLastTokenRevocation(), trusted));
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot read the authority in " + directory, e);
         }
     }
 
-    /** Tokens may have been voided from another copy of the directory, so the leader's word goes first. */
-    private long findLastVoiding() {
-        Voidings voidings = new Voidings(directory);
+    /** Tokens may have been revoked from another copy of the directory, so the leader's word goes first. */
+    private long findLastTokenRevocation() {
+        TokenRevocations tokenRevocations = new TokenRevocations(directory);
         Path settings = directory.resolve("agent/agent.yaml");
         try {
             if (Files.exists(settings)) {
                 List<Address> controllers =
                         SettingsFile.read(settings, AgentConfig.class).value().controllers();
-                return voidings.hear(RosterClient.askAsOperator(controllers, directory, Order.getDefaultInstance())
-                        .charter()
-                        .getVoiding());
+                return tokenRevocations.hear(
+                        RosterClient.askAsOperator(controllers, directory, Order.getDefaultInstance())
+                                .policy()
+                                .getTokenRevocation());
             }
         } catch (BadInputException e) {
             System.err.println("foreflow: " + e.getMessage()
                     + ". If hosts find this token void, make another once a leader answers");
         }
-        return voidings.lastKnownAt(Instant.now());
+        return tokenRevocations.lastKnownAt(Instant.now());
     }
 }

@@ -80,8 +80,8 @@ class LeaderOptionsTest {
     @Test
     @Timeout(120)
     void repeatsWhyAReplicaCouldNotAnswer() {
-        assertThatThrownBy(() -> askForStories(Reply.text(503, "it lost office meanwhile")))
-                .hasMessageContaining(": it lost office meanwhile");
+        assertThatThrownBy(() -> askForStories(Reply.text(503, "it lost leadership meanwhile")))
+                .hasMessageContaining(": it lost leadership meanwhile");
     }
 
     @Test

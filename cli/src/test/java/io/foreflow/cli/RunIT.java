@@ -88,7 +88,7 @@ class RunIT {
         assertThat(check.status()).as(check.output()).isZero();
     }
 
-    /** A leader's successor can take office within the 200 ms, so its loss does not show that marks come off. */
+    /** A leader's successor can become active within the 200 ms, so its loss does not show that marks come off. */
     @Test
     void marksComeOffWhileNoControllerAnswers() throws IOException {
         Path scenario = lab.scenario(TWO_HOSTS + """

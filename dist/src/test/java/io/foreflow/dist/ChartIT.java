@@ -65,7 +65,7 @@ class ChartIT {
                 .containsExactly("3Gi", "3Gi");
     }
 
-    /** {@code hosts} reads that note in the mounted Secret, and voids beyond it. */
+    /** {@code hosts} reads that note in the mounted Secret, and revokes beyond it. */
     @Test
     void theSecretKeepsTheLatestDateThatAnyOfItsTokensHasHad() throws Exception {
         String release = " dated release/deploy/chart --namespace dated --set image=foreflow:test";

@@ -73,15 +73,16 @@ public record Signer(X509Certificate authority, PrivateKey key) {
     /**
      * The text of a {@link Token}.
      *
-     * @param voiding the last so far
+     * @param tokenRevocation the last so far
      * @param trusted every authority that a controller's certificate may be from
      */
-    public String token(Instant now, Duration life, long voiding, List<X509Certificate> trusted) throws IOException {
+    public String token(Instant now, Duration life, long tokenRevocation, List<X509Certificate> trusted)
+            throws IOException {
         NodeKey holder = NodeKey.create();
         return sign(
                         Token.SUBJECT,
                         holder.publicKey(),
-                        List.of(Token.nameAfter(voiding)),
+                        List.of(Token.nameAfter(tokenRevocation)),
                         now.minus(CLOCK_SKEW),
                         now.plus(life))
                 + holder.privatePem()

@@ -156,7 +156,7 @@ public final class Tls {
 
     public void guardBy(Gate next) {
         gate = next;
-        peers.forEach(PeerCheck::judgeAgainIfBarred);
+        peers.forEach(PeerCheck::judgeAgainIfRevoked);
     }
 
     public static List<X509Certificate> peerOf(SSLSession session) throws SSLPeerUnverifiedException {
@@ -303,7 +303,7 @@ public final class Tls {
         }
 
         /** Hosts come and go often, and a leader's loops should not judge thousands of peers each time. */
-        void judgeAgainIfBarred() {
+        void judgeAgainIfRevoked() {
             try {
                 if (gate.objectionTo(peerOf(handler.engine().getSession()).get(0), door)
                         .isPresent()) {

@@ -13,23 +13,23 @@ import java.util.List;
 public final class Token {
     public static final String SUBJECT = "CN=token";
 
-    private static final String AFTER_VOIDING = "urn:foreflow:after-voiding:";
+    private static final String AFTER_REVOCATION = "urn:foreflow:after-voiding:";
 
     private Token() {}
 
-    /** The alternative name by which a token or a host's certificate says that it was made after this voiding. */
-    public static String nameAfter(long voiding) {
-        return AFTER_VOIDING + voiding;
+    /** The alternative name by which a token or a host's certificate says that it was made after this token revocation. */
+    public static String nameAfter(long tokenRevocation) {
+        return AFTER_REVOCATION + tokenRevocation;
     }
 
     /**
-     * The highest number of a voiding that leaves it good. Helm's tokens cannot name one. So that they can go by their dates, no
-     * voiding has a lower number than its second since 1970.
+     * The highest number of a token revocation that leaves it good. Helm's tokens cannot name one. So that they can go by their dates, no
+     * token revocation has a lower number than its second since 1970.
      */
-    public static long voidingsOutlasted(X509Certificate credential) {
+    public static long revocationsOutlasted(X509Certificate credential) {
         return Certificates.namesIn(credential).stream()
-                .filter(name -> name.startsWith(AFTER_VOIDING))
-                .map(name -> Long.parseLong(name.substring(AFTER_VOIDING.length())))
+                .filter(name -> name.startsWith(AFTER_REVOCATION))
+                .map(name -> Long.parseLong(name.substring(AFTER_REVOCATION.length())))
                 .findFirst()
                 .orElseGet(() -> credential.getNotBefore().toInstant().getEpochSecond() - 1);
     }

@@ -248,7 +248,7 @@ public final class Enrolment {
     private Certificates renewed(Certificates own, String certificate) {
         return own.with(
                 Certificates.parse(certificate),
-                Certificates.parse(client.roster().charter().getAuthorities()));
+                Certificates.parse(client.roster().policy().getAuthorities()));
     }
 
     private static boolean isGood(Certificates pair) {
@@ -275,7 +275,7 @@ public final class Enrolment {
                                     .setState(Member.State.RETIRED)
                                     .build()))
                     .toList();
-            changed.accept(new Roster(next.version(), told, next.charter()).topology());
+            changed.accept(new Roster(next.version(), told, next.policy()).topology());
             followed = next;
         }
     }

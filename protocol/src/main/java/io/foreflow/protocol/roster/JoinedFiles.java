@@ -11,7 +11,7 @@ import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Trust;
-import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
 import java.io.IOException;
@@ -96,7 +96,9 @@ public record JoinedFiles(Path directory, String name) {
                 : new Roster(
                         0,
                         List.of(),
-                        Charter.newBuilder().setTrust(Trust.recordIn(directory)).build());
+                        ClusterPolicy.newBuilder()
+                                .setTrust(Trust.recordIn(directory))
+                                .build());
     }
 
     /** Whether the host was last in a topology file, and trusted no authority. */
@@ -144,7 +146,7 @@ public record JoinedFiles(Path directory, String name) {
                             .setSeal(copy.seal())
                             .build()
                             .toByteArray());
-            DurableFile.writePublic(tls().authority(), roster.charter().getAuthorities());
+            DurableFile.writePublic(tls().authority(), roster.policy().getAuthorities());
             if (!copy.certificate().isEmpty()) {
                 DurableFile.writePublic(tls().certificate(), copy.certificate());
             }

@@ -6,10 +6,10 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.Trust;
-import io.foreflow.wire.roster.Bar;
-import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Extent;
 import io.foreflow.wire.roster.Member;
+import io.foreflow.wire.roster.Revocation;
 import io.foreflow.wire.roster.RosterChange;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -28,8 +28,8 @@ import java.util.zip.CRC32C;
  *
  * @param members in order of number, with no gaps
  */
-public record Roster(long version, List<Member> members, Charter charter) {
-    public static final Roster EMPTY = new Roster(0, List.of(), Charter.getDefaultInstance());
+public record Roster(long version, List<Member> members, ClusterPolicy policy) {
+    public static final Roster EMPTY = new Roster(0, List.of(), ClusterPolicy.getDefaultInstance());
 
     public static final int RULE_CAPACITY = 4000;
 
@@ -42,7 +42,7 @@ public record Roster(long version, List<Member> members, Charter charter) {
                 next.add(member);
             }
         }
-        return new Roster(change.getVersion(), List.copyOf(next), change.hasCharter() ? change.getCharter() : charter);
+        return new Roster(change.getVersion(), List.copyOf(next), change.hasPolicy() ? change.getPolicy() : policy);
     }
 
     /** What leads to this roster from an earlier version of it. */
@@ -51,7 +51,7 @@ public record Roster(long version, List<Member> members, Charter charter) {
         if (earlier < version) {
             members.stream().filter(member -> member.getVersion() > earlier).forEach(change::addMembers);
         }
-        return (charter.getVersion() > earlier ? change.setCharter(charter) : change).build();
+        return (policy.getVersion() > earlier ? change.setPolicy(policy) : change).build();
     }
 
     /** Takes a pass over the hosts, so keep the result. */
@@ -67,11 +67,12 @@ public record Roster(long version, List<Member> members, Charter charter) {
                 .setHosts(members.size())
                 .setGenerations(
                         members.stream().mapToLong(Member::getGeneration).sum())
-                .setVoiding(charter.getVoiding())
-                .setRevocations(Trust.parseShared(charter.getTrust())
+                .setTokenRevocation(policy.getTokenRevocation())
+                .setRevocations(Trust.parseShared(policy.getTrust())
                         .map(trust -> trust.shutOuts().serials().size())
                         .orElse(0))
-                .setLetIns(charter.getBarsCount() - (int) standingBars().count())
+                .setLetIns(policy.getRevocationsCount()
+                        - (int) standingRevocations().count())
                 .build();
     }
 
@@ -82,7 +83,7 @@ public record Roster(long version, List<Member> members, Charter charter) {
 
     public static boolean isShortOf(Extent own, Extent other) {
         return own.getHosts() < other.getHosts()
-                || own.getVoiding() < other.getVoiding()
+                || own.getTokenRevocation() < other.getTokenRevocation()
                 || own.getRevocations() < other.getRevocations()
                 || own.getLetIns() < other.getLetIns()
                 || own.getGenerations() < other.getGenerations();
@@ -90,10 +91,10 @@ public record Roster(long version, List<Member> members, Charter charter) {
 
     /** Whether the two are known to be of different clusters. */
     boolean isForeignTo(Roster other) {
-        return !charter.getTrust().equals(other.charter.getTrust())
-                && Trust.parseShared(charter.getTrust())
+        return !policy.getTrust().equals(other.policy.getTrust())
+                && Trust.parseShared(policy.getTrust())
                         .flatMap(own ->
-                                Trust.parseShared(other.charter.getTrust()).filter(its -> !own.isRelatedTo(its)))
+                                Trust.parseShared(other.policy.getTrust()).filter(its -> !own.isRelatedTo(its)))
                         .isPresent();
     }
 
@@ -101,8 +102,8 @@ public record Roster(long version, List<Member> members, Charter charter) {
     public Topology topology() {
         return new Topology(
                 1,
-                new Rate(charter.getNicBytesPerSecond()),
-                new Rate(charter.getUplinkBytesPerSecond()),
+                new Rate(policy.getNicBytesPerSecond()),
+                new Rate(policy.getUplinkBytesPerSecond()),
                 RULE_CAPACITY,
                 members.stream()
                         .map(member -> new Topology.Host(
@@ -131,7 +132,8 @@ public record Roster(long version, List<Member> members, Charter charter) {
     public Stream<Member> numberless() {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         members.forEach(member -> names.add(member.getName()));
-        return predecessors().filter(earlier -> !names.contains(earlier.getName()) && !barsKey(earlier.getKeyDigest()));
+        return predecessors()
+                .filter(earlier -> !names.contains(earlier.getName()) && !revokesKey(earlier.getKeyDigest()));
     }
 
     public Stream<Member> predecessors() {
@@ -139,29 +141,29 @@ public record Roster(long version, List<Member> members, Charter charter) {
     }
 
     /** The shut-outs whose names have not been let in since. */
-    public Stream<Bar> standingBars() {
-        return charter.getBarsList().stream().filter(bar -> !bar.getLifted());
+    public Stream<Revocation> standingRevocations() {
+        return policy.getRevocationsList().stream().filter(revocation -> !revocation.getLifted());
     }
 
-    public boolean barsName(String name) {
-        return standingBars().anyMatch(bar -> bar.getName().equalsIgnoreCase(name));
+    public boolean revokesName(String name) {
+        return standingRevocations().anyMatch(revocation -> revocation.getName().equalsIgnoreCase(name));
     }
 
-    public boolean barsKey(ByteString digest) {
-        return charter.getBarsList().stream()
-                .anyMatch(bar -> bar.getKeyDigestsList().contains(digest));
+    public boolean revokesKey(ByteString digest) {
+        return policy.getRevocationsList().stream()
+                .anyMatch(revocation -> revocation.getKeyDigestsList().contains(digest));
     }
 
     /** Where hosts join by themselves, an agent is admitted only if it is listed with its key. */
     public Optional<String> objectionTo(X509Certificate peer) {
         ByteString key = digestOf(peer.getPublicKey());
         Optional<Member> member = numberedBy(peer);
-        if (barsKey(key)) {
+        if (revokesKey(key)) {
             return Optional.of("has been shut out");
         } else if (member.isEmpty()) {
             return Certificates.nodeOf(peer)
                     .filter(node -> node.role() == NodeId.Role.AGENT
-                            && !charter.getAuthorities().isEmpty())
+                            && !policy.getAuthorities().isEmpty())
                     .map(node -> "is not in the roster");
         } else if (!member.get().getKeyDigest().equals(key)) {
             return Optional.of("is no longer that host");

@@ -176,7 +176,7 @@ public final class RosterClient implements AutoCloseable {
                     .clearVersion()
                     .clearOrder()
                     .setLostTerm(Math.max(1, term))
-                    .setLostCharter(roster.charter().toBuilder().clearTrust().clearAuthorities())
+                    .setLostPolicy(roster.policy().toBuilder().clearTrust().clearAuthorities())
                     .build());
             next = Roster.EMPTY.with(answer.getChange());
         }

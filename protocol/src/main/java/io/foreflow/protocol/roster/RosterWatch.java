@@ -108,7 +108,7 @@ public final class RosterWatch implements AutoCloseable {
     }
 
     public static void heed(Network network, Roster roster) {
-        network.learnTrust(roster.charter().getTrust());
+        network.learnTrust(roster.policy().getTrust());
         network.guardBy((peer, door) -> door == Gate.Door.ROSTER ? Optional.empty() : roster.objectionTo(peer));
     }
 

@@ -130,7 +130,7 @@ class WhereaboutsTest {
                 .setAddress(address)
                 .setRackName("/rack1")
                 .build();
-        return new Roster(1, List.of(member), Roster.EMPTY.charter());
+        return new Roster(1, List.of(member), Roster.EMPTY.policy());
     }
 
     private Whereabouts under(String controller) {

@@ -1,6 +1,6 @@
 package io.foreflow.agent.measure;
 
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.wire.SavedAccounts;
 import io.foreflow.wire.ShuffleReport;
 import java.io.IOException;
@@ -33,7 +33,7 @@ public final class AccountArchive {
 
     private static final int RESTARTS_MAX = 8;
 
-    private final Spells restarts = new Spells(RESTARTS_MAX);
+    private final Intervals restarts = new Intervals(RESTARTS_MAX);
     private final Optional<Path> file;
     private final FetchMeter meter;
     private final long incarnation;
@@ -86,7 +86,7 @@ public final class AccountArchive {
                 .findAny();
     }
 
-    /** When the host served with no agent to see it, within the time that its accounts reach. See {@link Spells#ages}. */
+    /** When the host served with no agent to see it, within the time that its accounts reach. See {@link Intervals#ages}. */
     public List<Long> restartAgesMillis(long nowNanos) {
         return restarts.ages(TimeUnit.NANOSECONDS.toMillis(nowNanos));
     }

@@ -1,15 +1,15 @@
 package io.foreflow.agent.measure;
 
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** What this host has measured of one shuffle. */
 final class ShuffleAccount {
-    private static final int SPELLS_MAX = 64;
+    private static final int INTERVALS_MAX = 64;
     /** The leader merges those of every host. */
-    private static final int NEW_SPELLS_MAX = 8;
+    private static final int NEW_INTERVALS_MAX = 8;
 
     final String name;
     final int life;
@@ -33,7 +33,7 @@ final class ShuffleAccount {
     boolean unreported;
 
     private final Int2LongOpenHashMap waitNanosByDisk = new Int2LongOpenHashMap(2);
-    private final Spells fetching = Spells.keepingSum(SPELLS_MAX);
+    private final Intervals fetching = Intervals.keepingSum(INTERVALS_MAX);
     final long firstSeenNanos;
     private int reducersStarted;
     private long firstReducerNanos;
@@ -42,7 +42,7 @@ final class ShuffleAccount {
     private long lastFetchNanos;
 
     /** Since the last report. */
-    private Spells untold = Spells.keepingSum(SPELLS_MAX);
+    private Intervals untold = Intervals.keepingSum(INTERVALS_MAX);
 
     private boolean tellsAll = true;
 
@@ -78,17 +78,17 @@ final class ShuffleAccount {
         ShuffleReport news = report(tellsAll ? fetching : packUntold(), nowNanos);
         unreported = false;
         tellsAll = false;
-        untold = Spells.keepingSum(SPELLS_MAX);
+        untold = Intervals.keepingSum(INTERVALS_MAX);
         if (fetched) {
-            // A report with no spell at all is taken to mean that there was no pause.
+            // A report with no interval at all is taken to mean that there was no pause.
             long lastMillis = TimeUnit.NANOSECONDS.toMillis(lastFetchNanos);
             untold.add(lastMillis, lastMillis);
         }
         return news;
     }
 
-    private Spells packUntold() {
-        Spells few = Spells.keepingSum(NEW_SPELLS_MAX);
+    private Intervals packUntold() {
+        Intervals few = Intervals.keepingSum(NEW_INTERVALS_MAX);
         few.addAll(untold.bounds());
         return few;
     }
@@ -102,14 +102,14 @@ final class ShuffleAccount {
         return report(fetching, nowNanos);
     }
 
-    private ShuffleReport report(Spells spells, long nowNanos) {
+    private ShuffleReport report(Intervals intervals, long nowNanos) {
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
         ShuffleReport.Builder report = ShuffleReport.newBuilder()
                 .setName(name)
                 .setLife(life)
                 .setWrittenBytes(writtenBytes)
                 .setLoadedBytes(loadedBytes)
-                .addAllFetchingAgeMillis(spells.ages(nowMillis))
+                .addAllFetchingAgeMillis(intervals.ages(nowMillis))
                 .setOutputs(outputs)
                 .setReducersStarted(reducersStarted)
                 .setPassedThrough(passedThrough)

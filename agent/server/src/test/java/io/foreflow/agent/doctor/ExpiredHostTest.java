@@ -9,7 +9,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.protocol.roster.Roster;
-import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.RosterAnswer;
 import java.io.IOException;
@@ -55,7 +55,7 @@ class ExpiredHostTest {
                             .setAddress("127.0.0.1")
                             .setVersion(1)
                             .build()),
-                    Charter.newBuilder()
+                    ClusterPolicy.newBuilder()
                             .setNicBytesPerSecond(1)
                             .setUplinkBytesPerSecond(1)
                             .setVersion(1)

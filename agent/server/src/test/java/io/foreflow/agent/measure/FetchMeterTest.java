@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.lab.fixtures.ListedOutput;
@@ -86,7 +86,7 @@ class FetchMeterTest {
     }
 
     @Test
-    void aLeaderIsToldOfEachSpellOfFetchingOnce() {
+    void aLeaderIsToldOfEachIntervalOfFetchingOnce() {
         connection.arrived(block(0), false, 0).ended(100, false, S);
         assertThat(meter.takeUnreported(10, 2 * S).get(0).getFetchingAgeMillisList())
                 .containsExactly(2000L, 1000L);
@@ -101,8 +101,8 @@ class FetchMeterTest {
     }
 
     @Test
-    void manyShortSpellsKeepTheirSumForTheLeaderAndTheNext() {
-        Spells leader = Spells.keepingSum(256);
+    void manyShortIntervalsKeepTheirSumForTheLeaderAndTheNext() {
+        Intervals leader = Intervals.keepingSum(256);
         for (long second = 0; second < 1000; second++) {
             connection.arrived(block(0), false, second * S).ended(100, false, second * S + S / 100);
             leader.addFetches(meter.takeUnreported(1, (second + 1) * S).get(0), (second + 1) * 1000);
@@ -111,14 +111,14 @@ class FetchMeterTest {
 
         meter.reportAllAgain();
         ShuffleReport all = meter.takeUnreported(1, 1000 * S).get(0);
-        Spells next = Spells.keepingSum(256);
+        Intervals next = Intervals.keepingSum(256);
         next.addFetches(all, 1_000_000);
         assertThat(next.seconds()).isEqualTo(10);
     }
 
     @Test
     void shortPausesBetweenManyTasksFetchesAreNoFetching() {
-        Spells leader = Spells.keepingSum(256);
+        Intervals leader = Intervals.keepingSum(256);
         for (long millis = 0; millis < 40_000; millis += 50) {
             long nanos = millis * 1_000_000;
             connection.arrived(block(0), false, nanos).ended(100, false, nanos + S / 500);

@@ -39,7 +39,7 @@ public interface ReplicatedLog extends AutoCloseable {
     }
 
     /**
-     * Hands office over, if this replica leads {@code term}. It takes no more entries, and steps down once the successor
+     * Hands leadership over, if this replica leads {@code term}. It takes no more entries, and steps down once the successor
      * has them all, or after an election timeout. It does not wait for the state machine. If no other replica can win,
      * this one is elected again.
      *

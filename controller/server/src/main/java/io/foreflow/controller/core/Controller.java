@@ -203,7 +203,7 @@ public final class Controller implements StateMachine {
         watchdog.authoritySeconds = authoritySeconds;
     }
 
-    /** Gives up office if another replica would serve better. Call it at least four times a second. */
+    /** Gives up leadership if another replica would serve better. Call it at least four times a second. */
     public void runWatchdog(ReplicatedLog log) {
         watchdog.lookIfDue(log, parts.clockNanos().getAsLong());
     }

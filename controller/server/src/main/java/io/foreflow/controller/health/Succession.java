@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Decides when a leader gives up office, and to whom. It goes only to a fit replica that would do better. A replica waits
- * twice as long after each handover that mended nothing, so that office settles when all have the same trouble. Time is
+ * Decides when a leader gives up leadership, and to whom. It goes only to a fit replica that would do better. A replica waits
+ * twice as long after each handover that mended nothing, so that leadership settles when all have the same trouble. Time is
  * counted in the watchdog's looks.
  */
 final class Succession {
@@ -27,7 +27,7 @@ final class Succession {
 
     private static final int PATIENCE_MAX_LOOKS = 300 * Watchdog.LOOKS_PER_SECOND;
 
-    /** Longer than office takes to go round five replicas at their most patient. */
+    /** Longer than leadership takes to go round five replicas at their most patient. */
     private static final int FORGET_LOOKS = 6 * PATIENCE_MAX_LOOKS;
 
     /** A trouble has passed once this replica has led for so long without it. */
@@ -82,13 +82,13 @@ final class Succession {
         }
     }
 
-    /** How often this replica has given up office for a trouble, and for how long it has now led without that. */
-    private static final class Spell {
+    /** How often this replica has given up leadership for a trouble, and for how long it has now led without that. */
+    private static final class BackOff {
         int handovers;
         int freeLooks;
     }
 
-    private final Map<Trouble, Spell> spells = new EnumMap<>(Trouble.class);
+    private final Map<Trouble, BackOff> backOffs = new EnumMap<>(Trouble.class);
 
     private Map<Integer, Streak> streaks = Map.of();
 
@@ -109,7 +109,7 @@ final class Succession {
         predecessorCoped = leaderCopes.orElse(predecessorCoped);
     }
 
-    /** Whether it leads, and no trouble has lasted for half of the least time that would cost it its office. */
+    /** Whether it leads, and no trouble has lasted for half of the least time that would cost it leadership. */
     boolean copes() {
         return copes;
     }
@@ -117,32 +117,32 @@ final class Succession {
     Optional<Heir> look(Service own, Map<Integer, Peer> fitPeers) {
         age();
         if (predecessorCoped) {
-            // Office has come back by an accident, such as a restart, so handing it over had helped.
-            spells.clear();
+            // Leadership has come back by an accident, such as a restart, so handing it over had helped.
+            backOffs.clear();
             predecessorCoped = false;
         }
         copes = true;
-        spells.values().forEach(spell -> spell.freeLooks++);
+        backOffs.values().forEach(backOff -> backOff.freeLooks++);
         Map<Integer, Streak> better = new HashMap<>();
         Map<Integer, Heir> due = new HashMap<>();
         fitPeers.forEach((replica, peer) -> groundsFor(own, peer).ifPresent(grounds -> {
             Streak streak = streaks.getOrDefault(replica, Streak.NONE).plus(grounds.trouble());
             better.put(replica, streak);
-            Spell spell = spellOf(grounds.trouble());
-            spell.freeLooks = 0;
+            BackOff backOff = backOffOf(grounds.trouble());
+            backOff.freeLooks = 0;
             copes &= streak.shareOf(grounds.patienceLooks(), 0) < 0.5;
-            if (streak.shareOf(grounds.patienceLooks(), spell.handovers) >= 1) {
+            if (streak.shareOf(grounds.patienceLooks(), backOff.handovers) >= 1) {
                 due.put(replica, new Heir(replica, peer.reached(), grounds.reason()));
             }
         }));
-        spells.values().removeIf(spell -> spell.freeLooks >= PASSED_LOOKS);
+        backOffs.values().removeIf(backOff -> backOff.freeLooks >= PASSED_LOOKS);
         streaks = due.isEmpty() ? better : Map.of();
-        // Among equals, not the same one twice, or office could pass between two that have the same trouble.
+        // Among equals, not the same one twice, or leadership could pass between two that have the same trouble.
         Optional<Heir> heir = due.values().stream()
                 .max(Comparator.comparingInt(Heir::reached).thenComparing(each -> each.replica() != lastHeir));
         heir.ifPresent(chosen -> {
             lastHeir = chosen.replica();
-            spellOf(requireNonNull(better.get(chosen.replica())).trouble()).handovers++;
+            backOffOf(requireNonNull(better.get(chosen.replica())).trouble()).handovers++;
             looksSinceHandover = 0;
         });
         return heir;
@@ -150,12 +150,12 @@ final class Succession {
 
     private void age() {
         if (++looksSinceHandover > FORGET_LOOKS) {
-            spells.clear();
+            backOffs.clear();
         }
     }
 
-    private Spell spellOf(Trouble trouble) {
-        return spells.computeIfAbsent(trouble, absent -> new Spell());
+    private BackOff backOffOf(Trouble trouble) {
+        return backOffs.computeIfAbsent(trouble, absent -> new BackOff());
     }
 
     private static Optional<Grounds> groundsFor(Service own, Peer peer) {
@@ -179,7 +179,7 @@ final class Succession {
                             gain >= 0 ? OUTDATED_PATIENCE_LOOKS : FEW_HOSTS_PATIENCE_LOOKS,
                             "it signs with a newer authority. Give this controller the newest authority.pem and authority.key"));
         } else if (gain > 0 && peer.authorityNewerSeconds() == 0) {
-            // A peer with an older authority would hand office back.
+            // A peer with an older authority would hand leadership back.
             int looks = Math.min(FEW_HOSTS_PATIENCE_LOOKS, PATIENCE_LOOKS * peerReached / (2 * gain));
             return Optional.of(new Grounds(Trouble.FEW_HOSTS, looks, reaches(own, peerReached)));
         }

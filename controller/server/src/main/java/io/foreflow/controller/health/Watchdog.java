@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes office follow service. The log judges a leader only by its peers, so this watches the replica's threads and its
+ * Moves leadership to a replica that can serve. The log judges a leader only by its peers, so this watches the replica's threads and its
  * agents, compares notes with the other replicas, and has a leader resign in favour of one that would do better. It has
  * a thread of its own, and takes no lock that the watched threads hold.
  */

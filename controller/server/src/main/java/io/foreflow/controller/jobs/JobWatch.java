@@ -248,7 +248,7 @@ public final class JobWatch implements AutoCloseable {
             LOG.debug("The next leader may hold this order to forget", deposed);
             return Reply.text(
                     503,
-                    "this replica lost office while it stored the order. The runs may yet be forgotten; ask again to be sure");
+                    "this replica lost leadership while it stored the order. The runs may yet be forgotten; ask again to be sure");
         }
         return Reply.text(
                 Reply.OK,

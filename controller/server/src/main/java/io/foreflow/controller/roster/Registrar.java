@@ -26,7 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * A controller's part in keeping the roster. It passes the log's changes on, and gives the {@link Desk} its connections and a
+ * A controller's part in keeping the roster. It passes the log's changes on, and gives the {@link RosterService} its connections and a
  * thread of its own, so that no session waits for a host that joins.
  */
 public final class Registrar implements AutoCloseable {
@@ -47,7 +47,7 @@ public final class Registrar implements AutoCloseable {
     private final List<X509Certificate> siteAuthorities;
     private final Network network;
     private final Path countFile;
-    private final CompletableFuture<Desk> desk = new CompletableFuture<>();
+    private final CompletableFuture<RosterService> service = new CompletableFuture<>();
     private final AtomicInteger askers = new AtomicInteger();
 
     /** Guarded by this. */
@@ -91,8 +91,9 @@ public final class Registrar implements AutoCloseable {
 
     /** {@code changed} hears each topology of the hosts that have joined. */
     public void start(RosterReplica replica, Consumer<Topology> changed) {
-        Desk opened = new Desk(replica, network, signing, askers::get, InstantSource.system(), System::nanoTime);
-        desk.complete(opened);
+        RosterService opened =
+                new RosterService(replica, network, signing, askers::get, InstantSource.system(), System::nanoTime);
+        service.complete(opened);
         if (network.certificates().isPresent()) {
             Chores.repeat(thread, 0, FOLLOW_MILLIS, "Following the roster", () -> follow(replica, changed));
             Chores.repeat(thread, 0, UPKEEP_MILLIS, "Keeping the roster", opened::keepUp);
@@ -104,14 +105,14 @@ public final class Registrar implements AutoCloseable {
 
     /** Takes a connection that has asked for the roster, before its handshake. */
     public void accept(Channel channel) {
-        if (network.certificates().isEmpty() || !desk.isDone()) {
+        if (network.certificates().isEmpty() || !service.isDone()) {
             channel.close();
             return;
         }
         askers.incrementAndGet();
         channel.closeFuture().addListener(closed -> askers.decrementAndGet());
         network.secure(channel, true, handshakes.of(channel), Gate.Door.ROSTER, siteAuthorities);
-        new RosterDoor(thread, desk.join()::answer).addTo(channel);
+        new RosterEndpoint(thread, service.join()::answer).addTo(channel);
     }
 
     /** Has this replica go by a roster that is up to date, and tells of its topology, unless it has already. Safe from any thread. */

@@ -2,7 +2,7 @@ package io.foreflow.controller.roster;
 
 import com.google.protobuf.ByteString;
 import io.foreflow.protocol.roster.Roster;
-import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,12 +16,12 @@ final class Restoration {
 
     /** Forgotten hosts come back as retired, with their keys, and with their numbers unless those have been taken. */
     static Roster merge(Roster own, Roster lost) {
-        long voiding = lost.charter().getVoiding();
-        Charter charter = Bars.merge(own.charter(), lost.charter());
+        long tokenRevocation = lost.policy().getTokenRevocation();
+        ClusterPolicy policy = Revocations.merge(own.policy(), lost.policy());
         for (Member member : lost.members()) {
-            charter = Bars.addKey(charter, member.getName(), member.getKeyDigest(), voiding);
+            policy = Revocations.addKey(policy, member.getName(), member.getKeyDigest(), tokenRevocation);
         }
-        List<Member> members = new ArrayList<>(Bars.enforce(charter, withoutStrangers(own, lost)));
+        List<Member> members = new ArrayList<>(Revocations.enforce(policy, withoutStrangers(own, lost)));
         Set<ByteString> lostKeys = keysOf(lost.members());
         for (int number = 0; number < Math.min(members.size(), lost.members().size()); number++) {
             members.set(number, aged(members.get(number), lost.members().get(number)));
@@ -33,21 +33,21 @@ final class Restoration {
         List<Member> displaced = new ArrayList<>();
         for (Member member : lost.members()) {
             Member forgotten = keys.contains(member.getKeyDigest()) || names.contains(member.getName())
-                    ? Bars.released(member)
+                    ? Revocations.released(member)
                     : member.toBuilder()
                             .setState(Member.State.RETIRED)
                             .setSinceSeconds(member.getState() == Member.State.RETIRED ? member.getSinceSeconds() : 0)
-                            .setVoidFrom(voiding + 1)
+                            .setRevokedFrom(tokenRevocation + 1)
                             .build();
             if (member.getNumber() >= members.size()) {
                 append(members, forgotten);
             } else if (hasKey(forgotten)) {
                 Member present = members.get(member.getNumber());
-                // A copy that is behind on voidings cannot show that a retired host's number was given away.
+                // A copy that is behind on token revocations cannot show that a retired host's number was given away.
                 boolean isTaken = present.getState() != Member.State.RETIRED
                         || (hasKey(present)
                                 && (lostKeys.contains(present.getKeyDigest())
-                                        || voiding < own.charter().getVoiding()));
+                                        || tokenRevocation < own.policy().getTokenRevocation()));
                 if (isTaken || !present.getRackName().equals(member.getRackName())) {
                     displaced.add(forgotten);
                 } else {
@@ -58,24 +58,24 @@ final class Restoration {
             }
         }
         displaced.forEach(member -> append(members, member));
-        return new Roster(own.version(), members, charter);
+        return new Roster(own.version(), members, policy);
     }
 
     /** Puts out whoever has joined, since the loss, with a token or a certificate that the lost roster would have refused. */
     private static List<Member> withoutStrangers(Roster own, Roster lost) {
-        long voiding = lost.charter().getVoiding();
-        if (voiding <= own.charter().getVoiding()) {
+        long tokenRevocation = lost.policy().getTokenRevocation();
+        if (tokenRevocation <= own.policy().getTokenRevocation()) {
             return own.members();
         }
         Set<ByteString> known = keysOf(lost.members());
-        Set<ByteString> barredSiteKeys = lost.standingBars()
-                .flatMap(bar -> bar.getSiteKeyDigestsList().stream())
+        Set<ByteString> revokedSiteKeys = lost.standingRevocations()
+                .flatMap(revocation -> revocation.getSiteKeyDigestsList().stream())
                 .collect(Collectors.toSet());
         return own.members().stream()
                 .map(member -> {
-                    boolean hadNoRight = (member.getVoidFrom() > 0 && member.getVoidFrom() <= voiding)
-                            || barredSiteKeys.contains(member.getSiteKeyDigest());
-                    return hadNoRight && !known.contains(member.getKeyDigest()) ? Bars.released(member) : member;
+                    boolean hadNoRight = (member.getRevokedFrom() > 0 && member.getRevokedFrom() <= tokenRevocation)
+                            || revokedSiteKeys.contains(member.getSiteKeyDigest());
+                    return hadNoRight && !known.contains(member.getKeyDigest()) ? Revocations.released(member) : member;
                 })
                 .toList();
     }
@@ -88,7 +88,7 @@ final class Restoration {
         Member aged = entry.toBuilder().setGeneration(copy.getGeneration()).build();
         return copy.getName().equalsIgnoreCase(entry.getName())
                         && !copy.getKeyDigest().equals(entry.getKeyDigest())
-                ? Bars.released(aged)
+                ? Revocations.released(aged)
                 : aged;
     }
 

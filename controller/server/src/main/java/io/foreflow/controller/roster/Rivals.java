@@ -4,7 +4,7 @@ import io.foreflow.wire.roster.Member;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Notices two machines with one host's key, so that both can say so. The desk owns it. */
+/** Notices two machines with one host's key, so that both can say so. The roster service owns it. */
 final class Rivals {
     /** A host that has only moved gets its lease sooner. */
     private static final int QUESTIONS_MIN = 5;

@@ -5,7 +5,7 @@ import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.RosterChange;
 import java.util.concurrent.CompletableFuture;
 
-/** What a {@link Desk} needs of the replicated log. */
+/** What a {@link RosterService} needs of the replicated log. */
 interface RosterLog {
     /** 0 unless this replica leads. */
     long term();

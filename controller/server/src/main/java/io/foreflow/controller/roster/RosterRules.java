@@ -11,8 +11,8 @@ import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.Token;
 import io.foreflow.protocol.roster.OtherKeys;
 import io.foreflow.protocol.roster.Roster;
-import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterChange;
@@ -49,7 +49,7 @@ record RosterRules(Roster roster, Instant now) {
                 .isPresent()) {
             return change(List.of());
         }
-        requireUnbarred(claim.getName(), key, credential);
+        requireUnrevoked(claim.getName(), key, credential);
         require(claim.getRackName().length() <= RACK_NAME_MAX, "the rack's name is too long");
         List<Member> former = roster.members().stream()
                 .filter(member ->
@@ -77,11 +77,13 @@ record RosterRules(Roster roster, Instant now) {
         Member.Builder entry =
                 place(claim, Stream.concat(own.stream(), former.stream()), roster.numberedBy(credential));
         if (isSites(credential)) {
-            entry.setSiteKeyDigest(Roster.digestOf(credential.getPublicKey())).clearVoidFrom();
+            entry.setSiteKeyDigest(Roster.digestOf(credential.getPublicKey())).clearRevokedFrom();
         } else {
             entry.setSiteKeyDigest(own.map(Member::getSiteKeyDigest).orElse(ByteString.EMPTY))
-                    .setVoidFrom(
-                            isListed ? known.orElseThrow().getVoidFrom() : Token.voidingsOutlasted(credential) + 1);
+                    .setRevokedFrom(
+                            isListed
+                                    ? known.orElseThrow().getRevokedFrom()
+                                    : Token.revocationsOutlasted(credential) + 1);
         }
         Member placed = entry.setKeyDigest(key)
                 .clearOtherKeyDigests()
@@ -90,7 +92,7 @@ record RosterRules(Roster roster, Instant now) {
                 .build();
         Stream<Member> left = former.stream()
                 .filter(member -> member.getNumber() != placed.getNumber())
-                .map(Bars::released);
+                .map(Revocations::released);
         return usable(change(Stream.concat(left, Stream.of(placed)).toList()));
     }
 
@@ -122,12 +124,16 @@ record RosterRules(Roster roster, Instant now) {
 
     RosterChange obey(Order order) {
         // No token that a host has joined with outlasts it, however far ahead its maker's clock was.
-        long voiding = LongStream.concat(
-                        LongStream.of(roster.charter().getVoiding() + 1, order.getVoidingMin(), now.getEpochSecond()),
-                        roster.members().stream().mapToLong(Member::getVoidFrom))
+        long tokenRevocation = LongStream.concat(
+                        LongStream.of(
+                                roster.policy().getTokenRevocation() + 1,
+                                order.getTokenRevocationMin(),
+                                now.getEpochSecond()),
+                        roster.members().stream().mapToLong(Member::getRevokedFrom))
                 .max()
                 .orElseThrow();
-        Charter withoutTokens = roster.charter().toBuilder().setVoiding(voiding).build();
+        ClusterPolicy withoutTokens =
+                roster.policy().toBuilder().setTokenRevocation(tokenRevocation).build();
         return switch (order.getWhatCase()) {
             case RETIRE -> retire(named(order.getRetire()));
             // The host may hold any token that there is, so they all go with it.
@@ -138,35 +144,35 @@ record RosterRules(Roster roster, Instant now) {
         };
     }
 
-    /** Takes back what a log that has gone back had voided, shut out and let in. */
-    RosterChange restore(Charter lost) {
-        return enforce(roster.members(), Bars.merge(roster.charter(), lost));
+    /** Takes back what a log that has gone back had revoked, shut out and let in. */
+    RosterChange restore(ClusterPolicy lost) {
+        return enforce(roster.members(), Revocations.merge(roster.policy(), lost));
     }
 
     /** The same, and the hosts that it had. */
     RosterChange restore(Roster lost) {
         Roster merged = Restoration.merge(roster, lost);
-        return usable(enforce(merged.members(), merged.charter()));
+        return usable(enforce(merged.members(), merged.policy()));
     }
 
     /** Migrates the shut-outs that 0.3.0 stored, which are only in hosts' states. */
     RosterChange migrate() {
-        Charter charter = roster.charter();
+        ClusterPolicy policy = roster.policy();
         for (Member member : roster.members()) {
-            if (member.getState() == Member.State.SHUT_OUT && !Bars.cover(charter, member)) {
-                charter = Bars.add(charter, member.getName(), roster.members());
+            if (member.getState() == Member.State.SHUT_OUT && !Revocations.cover(policy, member)) {
+                policy = Revocations.add(policy, member.getName(), roster.members());
             }
         }
-        return enforce(roster.members(), charter);
+        return enforce(roster.members(), policy);
     }
 
     /**
      * The name need not be listed, since the roster forgets hosts. Other names under which the same machine has joined go with it.
      * A retired host with its certificate from the site may be that machine at an earlier address, and so must join again.
      */
-    private RosterChange shutOut(String name, Charter withoutTokens) {
+    private RosterChange shutOut(String name, ClusterPolicy withoutTokens) {
         requireWellFormed(name);
-        Charter charter = Bars.add(withoutTokens, name, roster.members());
+        ClusterPolicy policy = Revocations.add(withoutTokens, name, roster.members());
         List<Member> members = new ArrayList<>(roster.members());
         for (Member lost : listedAs(name)) {
             for (Member other : roster.members()) {
@@ -174,23 +180,23 @@ record RosterRules(Roster roster, Instant now) {
                         && other.getSiteKeyDigest().equals(lost.getSiteKeyDigest())
                         && !other.getName().equalsIgnoreCase(name);
                 if (sharesCertificate && other.getAddress().equals(lost.getAddress())) {
-                    charter = Bars.add(charter, other.getName(), roster.members());
+                    policy = Revocations.add(policy, other.getName(), roster.members());
                 } else if (sharesCertificate && other.getState() == Member.State.RETIRED) {
-                    members.set(other.getNumber(), Bars.released(other));
+                    members.set(other.getNumber(), Revocations.released(other));
                 }
             }
         }
-        return enforce(members, charter);
+        return enforce(members, policy);
     }
 
-    /** Lifts all that the name's shut-outs have barred, but for hosts' keys. */
+    /** Lifts all that the name's shut-outs have revoked, but for hosts' keys. */
     private RosterChange letIn(String name) {
-        require(roster.barsName(name) || !listedAs(name).isEmpty(), "no host named " + name + " has joined");
-        return enforce(roster.members(), Bars.lift(roster.charter(), name));
+        require(roster.revokesName(name) || !listedAs(name).isEmpty(), "no host named " + name + " has joined");
+        return enforce(roster.members(), Revocations.lift(roster.policy(), name));
     }
 
-    private RosterChange enforce(List<Member> members, Charter charter) {
-        return change(Bars.enforce(charter, members), charter);
+    private RosterChange enforce(List<Member> members, ClusterPolicy policy) {
+        return change(Revocations.enforce(policy, members), policy);
     }
 
     RosterChange retire(Stream<Member> gone) {
@@ -200,7 +206,7 @@ record RosterRules(Roster roster, Instant now) {
     }
 
     /** Has only what differs, and the roster's own version if nothing does. */
-    RosterChange change(List<Member> members, Charter charter) {
+    RosterChange change(List<Member> members, ClusterPolicy policy) {
         long version = roster.version() + 1;
         RosterChange.Builder change = RosterChange.newBuilder();
         members.stream()
@@ -209,10 +215,10 @@ record RosterRules(Roster roster, Instant now) {
                 .sorted(Comparator.comparing(Member::getNumber))
                 .forEach(member ->
                         change.addMembers(dated(member).setVersion(version).setGeneration(generationOf(member))));
-        if (!charter.equals(roster.charter())) {
-            change.setCharter(charter.toBuilder().setVersion(version));
+        if (!policy.equals(roster.policy())) {
+            change.setPolicy(policy.toBuilder().setVersion(version));
         }
-        return change.setVersion(change.hasCharter() || change.getMembersCount() > 0 ? version : roster.version())
+        return change.setVersion(change.hasPolicy() || change.getMembersCount() > 0 ? version : roster.version())
                 .build();
     }
 
@@ -243,39 +249,40 @@ record RosterRules(Roster roster, Instant now) {
                         .orElseThrow(() -> new BadInputException("the host's key has not signed its name"));
     }
 
-    private void requireUnbarred(String name, ByteString key, X509Certificate credential) {
+    private void requireUnrevoked(String name, ByteString key, X509Certificate credential) {
         // A host that shows its own certificate stays, since a site may have given the same one to all.
         ByteString shownKey = Roster.digestOf(credential.getPublicKey());
-        roster.standingBars()
-                .forEach(bar -> require(
-                        !bar.getName().equalsIgnoreCase(name)
-                                && !(isSites(credential) && Certificates.names(credential, bar.getName()))
-                                && !bar.getSiteKeyDigestsList().contains(shownKey),
-                        bar.getName() + " is shut out; see 'foreflow hosts --let-in'"));
+        roster.standingRevocations()
+                .forEach(revocation -> require(
+                        !revocation.getName().equalsIgnoreCase(name)
+                                && !(isSites(credential) && Certificates.names(credential, revocation.getName()))
+                                && !revocation.getSiteKeyDigestsList().contains(shownKey),
+                        revocation.getName() + " is shut out; see 'foreflow hosts --let-in'"));
         require(
-                !roster.barsKey(key),
+                !roster.revokesKey(key),
                 "this host's key was shut out; delete host-" + name + ".key from its 'state', and restart its agent");
     }
 
-    /** Bars the key of a host that was shut out with no note of that key, now that its certificate shows it. */
+    /** Revokes the key of a host that was shut out with no note of that key, now that its certificate shows it. */
     RosterChange recognise(String name, X509Certificate credential) {
         boolean mayBeLetIn = roster.numberedBy(credential)
                 .filter(entry -> isStoredAsLetIn(entry, name))
                 .isPresent();
         if (Certificates.nodeOf(credential).isEmpty()
-                || !(mayBeLetIn || roster.barsName(name))
+                || !(mayBeLetIn || roster.revokesName(name))
                 || !isFor(credential, name)) {
             return change(List.of());
         }
         ByteString key = Roster.digestOf(credential.getPublicKey());
-        long outlasted = Token.voidingsOutlasted(credential);
-        Charter charter = roster.charter();
-        boolean wasLetIn = mayBeLetIn && outlasted < charter.getVoiding() && !roster.barsKey(key);
-        return restore(wasLetIn ? Bars.addLifted(charter, name, key) : Bars.addKey(charter, name, key, outlasted));
+        long outlasted = Token.revocationsOutlasted(credential);
+        ClusterPolicy policy = roster.policy();
+        boolean wasLetIn = mayBeLetIn && outlasted < policy.getTokenRevocation() && !roster.revokesKey(key);
+        return restore(
+                wasLetIn ? Revocations.addLifted(policy, name, key) : Revocations.addKey(policy, name, key, outlasted));
     }
 
     /**
-     * 0.3.0 stored no other keys, so its shut-outs spare a machine's earlier names. This bars the key of a host that now shows such a
+     * 0.3.0 stored no other keys, so its shut-outs spare a machine's earlier names. This revokes the key of a host that now shows such a
      * shut-out's key, and is listed at that one's address or before it. A copy that has the key from an image comes after.
      */
     RosterChange recogniseEarlierName(Claim claim, Member own) {
@@ -290,7 +297,7 @@ record RosterRules(Roster roster, Instant now) {
                         && (lost.getAddress().equals(own.getAddress()) || own.getNumber() < lost.getNumber())
                         && shown.contains(lost.getKeyDigest()))
                 .findFirst()
-                .map(lost -> restore(Bars.addKey(roster.charter(), lost.getName(), own.getKeyDigest(), 0)))
+                .map(lost -> restore(Revocations.addKey(roster.policy(), lost.getName(), own.getKeyDigest(), 0)))
                 .orElseGet(() -> change(List.of()));
     }
 
@@ -298,7 +305,7 @@ record RosterRules(Roster roster, Instant now) {
     private boolean isStoredAsLetIn(Member entry, String name) {
         return entry.getKeyDigest().isEmpty()
                 && entry.getName().equals(name)
-                && entry.getVoidFrom() == 0
+                && entry.getRevokedFrom() == 0
                 && entry.getSiteKeyDigest().isEmpty()
                 && listedAs(name).stream()
                         .allMatch(other -> other.getKeyDigest().isEmpty());
@@ -311,8 +318,8 @@ record RosterRules(Roster roster, Instant now) {
         require(Token.is(credential) || isFor(credential, name), "the certificate is not for " + name);
         require(
                 isSites(credential)
-                        || Token.voidingsOutlasted(credential)
-                                >= roster.charter().getVoiding(),
+                        || Token.revocationsOutlasted(credential)
+                                >= roster.policy().getTokenRevocation(),
                 "the token is void, being from before the last 'foreflow hosts --void-tokens' or '--shut-out'; give this host a new one from 'foreflow token'");
     }
 
@@ -348,7 +355,7 @@ record RosterRules(Roster roster, Instant now) {
                 .setState(Member.State.SERVING);
     }
 
-    /** A voiding must not end the last host's right to return. One with the site's certificate can return by that. */
+    /** A token revocation must not end the last host's right to return. One with the site's certificate can return by that. */
     private static Member vacated(Member entry) {
         if (entry.getKeyDigest().isEmpty() || !entry.getSiteKeyDigest().isEmpty()) {
             return entry;
@@ -388,7 +395,7 @@ record RosterRules(Roster roster, Instant now) {
     }
 
     private RosterChange change(List<Member> members) {
-        return change(members, roster.charter());
+        return change(members, roster.policy());
     }
 
     private static boolean isAsClaimed(Member member, Claim claim) {

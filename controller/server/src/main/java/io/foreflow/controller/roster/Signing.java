@@ -13,8 +13,8 @@ import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.protocol.roster.Roster;
-import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -70,15 +70,15 @@ final class Signing {
     }
 
     /**
-     * For a host whose claim the roster has taken. Empty if the certificate that it showed will do. One from before the last voiding
+     * For a host whose claim the roster has taken. Empty if the certificate that it showed will do. One from before the last token revocation
      * will not, since it could not join again if the log were lost.
      */
     String certify(Claim claim, X509Certificate shown, RosterRules rules, Certificates trusted) throws IOException {
         Roster roster = rules.roster();
-        long voiding = roster.charter().getVoiding();
+        long tokenRevocation = roster.policy().getTokenRevocation();
         if (roster.numberedBy(shown).isPresent()
                 && roster.objectionTo(shown).isEmpty()
-                && Token.voidingsOutlasted(shown) >= voiding
+                && Token.revocationsOutlasted(shown) >= tokenRevocation
                 && !signer.isDue(shown, rules.now())) {
             return "";
         }
@@ -88,16 +88,18 @@ final class Signing {
         return signer.sign(
                 node,
                 key,
-                Stream.concat(Stream.of(own.getName(), Token.nameAfter(voiding)), trusted.pardonsFor(node).stream())
+                Stream.concat(
+                                Stream.of(own.getName(), Token.nameAfter(tokenRevocation)),
+                                trusted.pardonsFor(node).stream())
                         .toList(),
                 rules.now());
     }
 
     /** Leaves a seal that is good as it is, since no two signatures are alike. */
-    Charter seal(Charter charter) {
-        return isSealedBy(charter, signer.authority())
-                ? charter
-                : charter.toBuilder().setSeal(sign(sealedPart(charter))).build();
+    ClusterPolicy seal(ClusterPolicy policy) {
+        return isSealedBy(policy, signer.authority())
+                ? policy
+                : policy.toBuilder().setSeal(sign(sealedPart(policy))).build();
     }
 
     ByteString seal(Roster roster) {
@@ -108,9 +110,9 @@ final class Signing {
         return NodeKey.hasSigned(authority.getPublicKey(), labelled(roster), seal.toByteArray());
     }
 
-    static boolean isSealedBy(Charter charter, X509Certificate authority) {
+    static boolean isSealedBy(ClusterPolicy policy, X509Certificate authority) {
         return NodeKey.hasSigned(
-                authority.getPublicKey(), sealedPart(charter), charter.getSeal().toByteArray());
+                authority.getPublicKey(), sealedPart(policy), policy.getSeal().toByteArray());
     }
 
     private ByteString sign(byte[] message) {
@@ -122,11 +124,11 @@ final class Signing {
     }
 
     /** It begins with a label, so that nothing else which the authority signs can pass for it. */
-    private static byte[] sealedPart(Charter charter) {
+    private static byte[] sealedPart(ClusterPolicy policy) {
         return ByteString.copyFromUtf8("Foreflow's shut-outs")
-                .concat(Charter.newBuilder()
-                        .setVoiding(charter.getVoiding())
-                        .addAllBars(charter.getBarsList())
+                .concat(ClusterPolicy.newBuilder()
+                        .setTokenRevocation(policy.getTokenRevocation())
+                        .addAllRevocations(policy.getRevocationsList())
                         .build()
                         .toByteString())
                 .toByteArray();

@@ -1,6 +1,6 @@
 package io.foreflow.controller.watch;
 
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import java.util.Comparator;
@@ -18,7 +18,7 @@ import java.util.function.LongUnaryOperator;
  * @param loadedBytes what agents had the disks read ahead, whether or not they saw it fetched
  * @param firstReducerMillis when its first reducer started, or 0
  * @param firstFetchMillis 0, like {@code lastFetchMillis}, before the first fetch
- * @param fetchingMillis the start and end of each spell in which a fetch was open
+ * @param fetchingMillis the start and end of each interval in which a fetch was open
  * @param slowestDisks of each host the disk that reducers waited for the longest, and of those the worst few
  * @param slowestSenders the hosts at which reducers spent the longest waiting for the network or themselves
  * @param slowestReceivers the hosts of those reducers. Each sender tells only of its worst, so the times may be short
@@ -57,7 +57,7 @@ public record Measured(
 
     /** For how long a fetch of any of these was open. */
     public static double fetchingSeconds(List<Measured> shuffles) {
-        Spells all = new Spells(Integer.MAX_VALUE);
+        Intervals all = new Intervals(Integer.MAX_VALUE);
         shuffles.stream()
                 .sorted(Comparator.comparingLong(Measured::firstFetchMillis))
                 .forEach(shuffle -> all.addAll(shuffle.fetchingMillis));

@@ -1,6 +1,6 @@
 package io.foreflow.controller.watch;
 
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.controller.watch.Measured.Open;
@@ -38,7 +38,7 @@ final class ShuffleTally {
     private static final int WIDE_PARTS = 500;
 
     private static final int WHOLE_HOST = -1;
-    private static final int SPELLS_MAX = 256;
+    private static final int INTERVALS_MAX = 256;
 
     /** Every report tells of open fetches, so word of them that is this much overdue is from an agent that has gone. */
     private static final long OPEN_MILLIS = 3000;
@@ -78,7 +78,7 @@ final class ShuffleTally {
 
     private final IntFunction<String> hostNames;
     private final BitSet cutShortForGood = new BitSet();
-    private final Spells fetching = Spells.keepingSum(SPELLS_MAX);
+    private final Intervals fetching = Intervals.keepingSum(INTERVALS_MAX);
     private boolean passedThrough;
     private long firstSeenMillis = Long.MAX_VALUE;
     private long firstReducerMillis;
@@ -189,7 +189,7 @@ final class ShuffleTally {
                         .addFetchingAgeMillis(ages.get(end));
             }
         }
-        // With no spells, a first fetch would stand for one that has lasted since.
+        // With no intervals, a first fetch would stand for one that has lasted since.
         return (news.getFetchingAgeMillisCount() == 0 ? news.clearFirstFetchAgeMillis() : news).build();
     }
 

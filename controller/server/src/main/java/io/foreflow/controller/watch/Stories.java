@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.foreflow.common.model.PodApplication;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.watch.ShuffleStory.State;
 import io.foreflow.protocol.Protocol;
@@ -57,7 +57,7 @@ final class Stories {
     }
 
     /** A host's latest agent, how far back its accounts reach with no gap but clean restarts, and until when the one before had reported. */
-    private record Accounts(long incarnation, long sinceMillis, long toldBeforeMillis, Spells restarts) {
+    private record Accounts(long incarnation, long sinceMillis, long toldBeforeMillis, Intervals restarts) {
         boolean haveGapDuring(Life life) {
             return Math.max(toldBeforeMillis, life.fromMillis) < Math.min(sinceMillis, life.untilMillis)
                     || restarts.secondsWithin(life.fromMillis, life.untilMillis) > 0;
@@ -258,7 +258,7 @@ final class Stories {
                     .filter(tally -> before.haveGapDuring(Life.of(tally, nowMillis)))
                     .forEach(tally -> tally.doubt(host));
         }
-        Spells restarts = new Spells(RESTARTS_MAX);
+        Intervals restarts = new Intervals(RESTARTS_MAX);
         restarts.addAges(report.getRestartAgeMillisList(), nowMillis);
         latestAccounts.put(
                 host, new Accounts(incarnation, nowMillis - report.getKnownAgeMillis(), toldBeforeMillis, restarts));

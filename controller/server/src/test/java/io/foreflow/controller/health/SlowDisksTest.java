@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SlowDisksTest {
     @ParameterizedTest
     @CsvSource({"5, true", "25, true", "40, false", "60, false", "78, false", "120, false"})
-    void lapsingLeasesMoveOfficeOnlyIfQueueingForDisksCannotExplainThem(long syncMillis, boolean resigns) {
+    void lapsingLeasesMoveLeadershipOnlyIfQueueingForDisksCannotExplainThem(long syncMillis, boolean resigns) {
         Watchdog watchdog = new Watchdog(0);
         AlikeReplicas log = new AlikeReplicas(TimeUnit.MILLISECONDS.toNanos(syncMillis));
 
@@ -31,7 +31,7 @@ class SlowDisksTest {
 
     @ParameterizedTest
     @CsvSource({"100, true", "400, false"})
-    void aLogThatAppliesNothingMovesOfficeOnlyIfCommitsNeedUnderASecond(long syncMillis, boolean resigns) {
+    void aLogThatAppliesNothingMovesLeadershipOnlyIfCommitsNeedUnderASecond(long syncMillis, boolean resigns) {
         Watchdog watchdog = new Watchdog(0);
         AlikeReplicas log = new AlikeReplicas(TimeUnit.MILLISECONDS.toNanos(syncMillis));
         log.lastIndex = 1;
@@ -47,7 +47,7 @@ class SlowDisksTest {
 
     @ParameterizedTest
     @CsvSource({"500, true", "10000, false"})
-    void aLatePlannerMovesOfficeOnlyIfItGetsLittleDone(int messagesPerLook, boolean resigns) {
+    void aLatePlannerMovesLeadershipOnlyIfItGetsLittleDone(int messagesPerLook, boolean resigns) {
         Watchdog watchdog = new Watchdog(0);
         AlikeReplicas log = new AlikeReplicas(0);
 

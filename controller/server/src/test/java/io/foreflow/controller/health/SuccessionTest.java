@@ -11,7 +11,7 @@ class SuccessionTest {
     private final Succession succession = new Succession();
 
     @Test
-    void aTroubleThatEveryLeaderHasMovesOfficeLessAndLessOften() {
+    void aTroubleThatEveryLeaderHasMovesLeadershipLessAndLessOften() {
         assertThat(handoverSeconds(new Succession.Service(true, 9, 9, false), 9, 1200))
                 .containsExactly(2, 6, 14, 30, 62, 126, 254, 510, 810, 1110);
     }
@@ -48,7 +48,7 @@ class SuccessionTest {
     }
 
     @Test
-    void aPeerThatIsFitOnlyNowAndThenGetsNoOffice() {
+    void aPeerThatIsFitOnlyNowAndThenGetsNoLeadership() {
         for (int look = 0; look < 100; look++) {
             assertThat(succession.look(
                             new Succession.Service(true, 9, 9, false),
@@ -58,13 +58,13 @@ class SuccessionTest {
     }
 
     @Test
-    void aNewerAuthorityWinsNoOfficeForAPeerThatIsCutOff() {
+    void aNewerAuthorityWinsNoLeadershipForAPeerThatIsCutOff() {
         assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(4, 1), 600))
                 .isEmpty();
     }
 
     @Test
-    void aNewerAuthorityMovesOfficeLessAndLessOften() {
+    void aNewerAuthorityMovesLeadershipLessAndLessOften() {
         assertThat(handoverSeconds(new Succession.Service(false, 9, 9, false), new Succession.Peer(9, 1), 600))
                 .containsExactly(10, 30, 70, 150, 310);
     }
@@ -76,7 +76,7 @@ class SuccessionTest {
     }
 
     @Test
-    void officeNeverGoesBothWaysBetweenAnOlderAndANewerAuthority() {
+    void leadershipNeverGoesBothWaysBetweenAnOlderAndANewerAuthority() {
         for (int newer = 0; newer <= 12; newer++) {
             boolean there = !handoverSeconds(
                             new Succession.Service(false, 10, 10, false), new Succession.Peer(newer, 1), 600)

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.history.History;
 import io.foreflow.wire.LedgerEntry;
-import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.RosterChange;
 import java.io.ByteArrayInputStream;
@@ -21,7 +21,7 @@ class StoredRosterTest {
                         .setName("a")
                         .setState(Member.State.SHUT_OUT)
                         .setVersion(2))
-                .setCharter(Charter.newBuilder().setVoiding(7).setVersion(1))
+                .setPolicy(ClusterPolicy.newBuilder().setTokenRevocation(7).setVersion(1))
                 .build();
         Ledger ledger = new Ledger(History.NONE);
         ledger.post(LedgerEntry.newBuilder()

@@ -171,7 +171,7 @@ final class JoinedCluster implements AutoCloseable {
                 .token(
                         Instant.now().plus(skew),
                         Duration.ofDays(7),
-                        roster().charter().getVoiding(),
+                        roster().policy().getTokenRevocation(),
                         Certificates.listedIn(certificates.resolve("authority.pem")));
         return Token.read(Files.writeString(root.resolve(file), text));
     }

@@ -227,8 +227,8 @@ class JoiningTest {
                 assertThat(cluster.refusalOf(Token.read(cluster.root.resolve("token.pem")), cluster.claim("a", "a")))
                         .isEmpty();
                 assertThat(cluster.order(Order.newBuilder().setVoidTokens(true))
-                                .charter()
-                                .getVoiding())
+                                .policy()
+                                .getTokenRevocation())
                         .isPositive();
             }
         }

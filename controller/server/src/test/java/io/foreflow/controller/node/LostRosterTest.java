@@ -14,10 +14,10 @@ import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
 import io.foreflow.controller.node.JoinedCluster.Host;
 import io.foreflow.protocol.roster.Roster;
-import io.foreflow.wire.roster.Bar;
-import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.Revocation;
 import io.foreflow.wire.roster.RosterAnswer;
 import io.foreflow.wire.roster.RosterQuestion;
 import java.io.IOException;
@@ -45,9 +45,10 @@ class LostRosterTest {
         Host witness = cluster.join("witness");
         Host lost = cluster.join("lost");
         lost.vanish();
-        long voiding =
-                cluster.order(Order.newBuilder().setShutOut("lost")).charter().getVoiding();
-        patiently().until(() -> Token.voidingsOutlasted(witness.certificates().own()) == voiding);
+        long tokenRevocation =
+                cluster.order(Order.newBuilder().setShutOut("lost")).policy().getTokenRevocation();
+        patiently()
+                .until(() -> Token.revocationsOutlasted(witness.certificates().own()) == tokenRevocation);
         witness.vanish();
         cluster.loseLog();
         cluster.start("");
@@ -106,7 +107,7 @@ class LostRosterTest {
                     .addAllPredecessors(holders.subList(1, 9))
                     .build());
         }
-        Roster large = new Roster(small.version(), members, small.charter());
+        Roster large = new Roster(small.version(), members, small.policy());
         byte[] seal = new NodeKey(cluster.signer.authority().getPublicKey(), cluster.signer.key())
                 .sign(ByteString.copyFromUtf8("Foreflow's roster")
                         .concat(large.since(0).toByteString())
@@ -144,17 +145,17 @@ class LostRosterTest {
 
     @Test
     void aTokenAloneShowsNoLossAndNoUnsealedShutOutIsTaken() throws Exception {
-        Charter altered = cluster.roster().charter().toBuilder()
-                .addBars(Bar.newBuilder().setName("b"))
+        ClusterPolicy altered = cluster.roster().policy().toBuilder()
+                .addRevocations(Revocation.newBuilder().setName("b"))
                 .build();
 
         assertThat(cluster.refusalOf(
                         Token.read(cluster.root.resolve("token.pem")),
-                        cluster.claim("a", "a").setLostTerm(5).setLostCharter(altered)))
+                        cluster.claim("a", "a").setLostTerm(5).setLostPolicy(altered)))
                 .isEmpty();
 
         assertThat(cluster.leader().ledgerWentBack()).isZero();
-        assertThat(cluster.roster().standingBars()).isEmpty();
+        assertThat(cluster.roster().standingRevocations()).isEmpty();
     }
 
     @Test
@@ -192,13 +193,14 @@ class LostRosterTest {
     }
 
     @Test
-    void aHostThatWasOffDuringAShutOutJoinsAgainAndAStrangerWithAVoidTokenIsPutOut() throws Exception {
+    void aHostThatWasOffDuringAShutOutJoinsAgainAndAStrangerWithARevokedTokenIsPutOut() throws Exception {
         cluster.join("away").vanish();
         cluster.join("lost").vanish();
         Host witness = cluster.join("witness");
-        long voiding =
-                cluster.order(Order.newBuilder().setShutOut("lost")).charter().getVoiding();
-        patiently().until(() -> Token.voidingsOutlasted(witness.certificates().own()) == voiding);
+        long tokenRevocation =
+                cluster.order(Order.newBuilder().setShutOut("lost")).policy().getTokenRevocation();
+        patiently()
+                .until(() -> Token.revocationsOutlasted(witness.certificates().own()) == tokenRevocation);
         witness.vanish();
         cluster.loseLog();
         Host stranger = cluster.start("").join("stranger").leased();
@@ -253,7 +255,7 @@ class LostRosterTest {
         Authority.existing(cluster.certificates).shutOut(NodeId.OPERATOR);
         Authority.existing(cluster.certificates).renew(NodeId.OPERATOR, List.of());
         Roster after =
-                patiently().until(cluster::roster, roster -> !roster.charter().equals(before.charter()));
+                patiently().until(cluster::roster, roster -> !roster.policy().equals(before.policy()));
         patiently()
                 .until(() -> RosterAnswer.parseFrom(Files.readAllBytes(copy))
                                 .getChange()

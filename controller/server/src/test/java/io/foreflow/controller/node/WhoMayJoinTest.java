@@ -204,7 +204,7 @@ class WhoMayJoinTest {
                     .contains("w1 is shut out");
         }
 
-        assertThat(cluster.order(Order.newBuilder().setLetIn("w1")).standingBars())
+        assertThat(cluster.order(Order.newBuilder().setLetIn("w1")).standingRevocations())
                 .isEmpty();
         assertThat(cluster.refusalOf(worker, cluster.claim("a", "w1"))).contains("delete host-w1.key");
         assertThat(cluster.refusalOf(worker, cluster.claim("new-key", "w1"))).isEmpty();
@@ -235,12 +235,12 @@ class WhoMayJoinTest {
     }
 
     @Test
-    void aTokenWorksAtOnceThoughItAndTheVoidingBeforeItAreFromAClockThatIsAhead() throws Exception {
+    void aTokenWorksAtOnceThoughItAndTheTokenRevocationBeforeItAreFromAClockThatIsAhead() throws Exception {
         Duration skew = Duration.ofDays(3);
         cluster.start("")
                 .order(Order.newBuilder()
                         .setVoidTokens(true)
-                        .setVoidingMin(Instant.now().plus(skew).getEpochSecond()));
+                        .setTokenRevocationMin(Instant.now().plus(skew).getEpochSecond()));
         Path foreign = Files.writeString(
                 cluster.root.resolve("foreign.pem"),
                 new Signer(cluster.signer.authority(), NodeKey.create().privateKey())

@@ -42,7 +42,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Real leaders' desks and certificates, and played hosts, under random orders, reboots, addresses, clocks, failovers and losses of the log.
+ * Real leaders' roster services and certificates, and played hosts, under random orders, reboots, addresses, clocks, failovers and losses of the log.
  * {@code -Dseeds} asks for more. {@code RandomJoiningTest} has the hosts' own code.
  */
 class RandomRosterTest implements RosterLog {
@@ -74,13 +74,14 @@ class RandomRosterTest implements RosterLog {
                             .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
                             .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8)))));
             if (!log.contains(copy)) {
-                question.setLostTerm(1).setLostCharter(copy.charter());
+                question.setLostTerm(1).setLostPolicy(copy.policy());
             }
-            RosterAnswer answer = desk.answer(question.setExtent(copy.extent()).build(), credential)
+            RosterAnswer answer = service.answer(
+                            question.setExtent(copy.extent()).build(), credential)
                     .join();
             if (answer.getWantsCopy()) {
                 question.clearExtent().setCopy(copy.since(0).toByteString()).setCopySeal(seal);
-                answer = desk.answer(question.build(), credential).join();
+                answer = service.answer(question.build(), credential).join();
             }
             if (!answer.getCertificate().isEmpty()) {
                 certificate =
@@ -102,8 +103,8 @@ class RandomRosterTest implements RosterLog {
     private final List<Roster> log = new ArrayList<>(List.of(Roster.EMPTY));
     private final List<Machine> sound = new ArrayList<>();
     private final List<Machine> shutOut = new ArrayList<>();
-    private final List<String> barredNames = new ArrayList<>();
-    private final List<X509Certificate> voided = new ArrayList<>();
+    private final List<String> revokedNames = new ArrayList<>();
+    private final List<X509Certificate> revoked = new ArrayList<>();
     private final Map<Integer, Set<String>> namesByNumber = new HashMap<>();
     private Random random;
     private Signer signer;
@@ -111,7 +112,7 @@ class RandomRosterTest implements RosterLog {
     private Network network;
     private X509Certificate operator;
     private X509Certificate token;
-    private Desk desk;
+    private RosterService service;
     private long term;
     private long nowNanos;
     private int serial;
@@ -122,7 +123,7 @@ class RandomRosterTest implements RosterLog {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void noShutOutKeyOrVoidedTokenEverGetsInAndEverySoundHostServes(long seed, @TempDir Path site) throws IOException {
+    void noShutOutKeyOrRevokedTokenEverGetsInAndEverySoundHostServes(long seed, @TempDir Path site) throws IOException {
         found(seed, site);
 
         for (int step = 0; step < STEPS; step++) {
@@ -133,7 +134,7 @@ class RandomRosterTest implements RosterLog {
             }
             if (!shutOut.isEmpty()) {
                 assertThat(new Machine("renamed", pick(shutOut).key).isTaken()).isFalse();
-                assertThat(new Machine("stranger", NodeKey.create()).isTakenWith(pick(voided)))
+                assertThat(new Machine("stranger", NodeKey.create()).isTakenWith(pick(revoked)))
                         .isFalse();
             }
         }
@@ -147,14 +148,14 @@ class RandomRosterTest implements RosterLog {
     @Test
     void aLeadersOwnPauseRetiresNobodyAndAHostsSilenceDoes(@TempDir Path site) throws IOException {
         found(0, site);
-        desk.keepUp();
+        service.keepUp();
         nowNanos += TimeUnit.HOURS.toNanos(1);
-        desk.keepUp();
+        service.keepUp();
         assertServes(sound.get(0));
 
         for (int seconds = 0; seconds <= 600; seconds += 2) {
             nowNanos += TimeUnit.SECONDS.toNanos(2);
-            desk.keepUp();
+            service.keepUp();
         }
         assertThat(roster().members()).map(Member::getState).containsExactly(Member.State.RETIRED);
     }
@@ -186,7 +187,7 @@ class RandomRosterTest implements RosterLog {
                 .setAddress(newAddress())
                 .addOtherKeyDigests(Roster.digestOf(original.key.publicKey()))
                 .build();
-        commit(term, new RosterRules(roster(), Instant.now()).change(List.of(copy), roster().charter()));
+        commit(term, new RosterRules(roster(), Instant.now()).change(List.of(copy), roster().policy()));
         nowNanos += TimeUnit.MINUTES.toNanos(2);
 
         order(Order.newBuilder().setShutOut("copy"));
@@ -258,13 +259,13 @@ class RandomRosterTest implements RosterLog {
             voidTokens(Order.newBuilder().setShutOut(host.name));
             sound.remove(host);
             shutOut.add(host);
-            barredNames.add(host.name);
+            revokedNames.add(host.name);
         }
     }
 
     private void letIn() {
-        if (!barredNames.isEmpty()) {
-            String name = barredNames.remove(random.nextInt(barredNames.size()));
+        if (!revokedNames.isEmpty()) {
+            String name = revokedNames.remove(random.nextInt(revokedNames.size()));
             order(Order.newBuilder().setLetIn(name));
             join(name);
         }
@@ -280,8 +281,8 @@ class RandomRosterTest implements RosterLog {
         Stream.concat(sound.stream().filter(host -> !host.isOff), shutOut.stream())
                 .forEach(host -> returns.add(host::isTaken));
         Machine stranger = new Machine("stranger", NodeKey.create());
-        if (!voided.isEmpty() && random.nextBoolean()) {
-            returns.add(() -> stranger.isTakenWith(pick(voided)));
+        if (!revoked.isEmpty() && random.nextBoolean()) {
+            returns.add(() -> stranger.isTakenWith(pick(revoked)));
         }
         Collections.shuffle(returns, random);
         returns.forEach(Runnable::run);
@@ -307,25 +308,26 @@ class RandomRosterTest implements RosterLog {
     }
 
     private void voidTokens(Order.Builder order) throws IOException {
-        order(order.setVoidingMin(wrongTime().getEpochSecond()));
-        voided.add(token);
+        order(order.setTokenRevocationMin(wrongTime().getEpochSecond()));
+        revoked.add(token);
         makeToken();
     }
 
     private void makeToken() throws IOException {
         token = Certificates.parse(signer.token(
-                        wrongTime(), Duration.ofDays(30), roster().charter().getVoiding(), List.of()))
+                        wrongTime(), Duration.ofDays(30), roster().policy().getTokenRevocation(), List.of()))
                 .get(0);
     }
 
     private void order(Order.Builder order) {
-        desk.answer(RosterQuestion.newBuilder().setOrder(order).build(), operator)
+        service.answer(RosterQuestion.newBuilder().setOrder(order).build(), operator)
                 .join();
     }
 
     private void elect() {
         term++;
-        desk = new Desk(this, network, Optional.of(signing), () -> 0, InstantSource.fixed(wrongTime()), () -> nowNanos);
+        service = new RosterService(
+                this, network, Optional.of(signing), () -> 0, InstantSource.fixed(wrongTime()), () -> nowNanos);
         order(Order.newBuilder());
     }
 

@@ -12,8 +12,8 @@ import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
 import io.foreflow.protocol.roster.Roster;
-import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
 import java.io.IOException;
@@ -46,11 +46,11 @@ class RosterRulesTest {
                         directory.resolve("token"),
                         Authority.in(directory).signer().token(Duration.ofDays(7))))
                 .own();
-        Charter charter = Charter.newBuilder()
+        ClusterPolicy policy = ClusterPolicy.newBuilder()
                 .setNicBytesPerSecond(1)
                 .setUplinkBytesPerSecond(1)
                 .build();
-        roster = roster.with(rules().change(List.of(), charter));
+        roster = roster.with(rules().change(List.of(), policy));
     }
 
     @Test
@@ -67,7 +67,7 @@ class RosterRulesTest {
     }
 
     @Test
-    void aHostWhoseNumberHasGoneToOthersReturnsAfterAVoiding() throws IOException {
+    void aHostWhoseNumberHasGoneToOthersReturnsAfterATokenRevocation() throws IOException {
         X509Certificate own = giveNumberAway();
         obey(Order.newBuilder().setVoidTokens(true));
         token = own;
@@ -94,7 +94,7 @@ class RosterRulesTest {
 
         obey(Order.newBuilder().setShutOut("b"));
 
-        assertThat(roster.barsKey(key)).isEqualTo(ends);
+        assertThat(roster.revokesKey(key)).isEqualTo(ends);
     }
 
     @Test
@@ -105,7 +105,7 @@ class RosterRulesTest {
 
         roster = roster.with(rules().retire(roster.members().stream()));
 
-        assertThat(roster.barsKey(key)).isTrue();
+        assertThat(roster.revokesKey(key)).isTrue();
     }
 
     @Test
@@ -133,7 +133,7 @@ class RosterRulesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {-3600, 0, 3600})
-    void aVoidingEndsTheTokensBeforeItAndNoOthersWhateverTheClocks(int skewSeconds) throws IOException {
+    void aTokenRevocationEndsTheTokensBeforeItAndNoOthersWhateverTheClocks(int skewSeconds) throws IOException {
         for (int round = 0; round < 2; round++) {
             makeToken(Instant.now().plusSeconds(skewSeconds));
             join("a" + round, "r0", "192.0.2." + round);
@@ -145,17 +145,18 @@ class RosterRulesTest {
     }
 
     @Test
-    void aTokenThatNamesNoVoidingGoesByItsDateAndNoSlowLeaderRevivesIt() throws IOException {
-        makeTokenThatNamesNoVoiding();
+    void aTokenThatNamesNoTokenRevocationGoesByItsDateAndNoSlowLeaderRevivesIt() throws IOException {
+        makeTokenThatNamesNoTokenRevocation();
         long made = token.getNotBefore().toInstant().getEpochSecond();
-        assertThat(Token.voidingsOutlasted(token)).isEqualTo(made - 1);
+        assertThat(Token.revocationsOutlasted(token)).isEqualTo(made - 1);
         now = Instant.ofEpochSecond(made - 1);
         obey(Order.newBuilder().setVoidTokens(true));
         Roster unjoined = roster;
         join("a", "r0", "192.0.2.1");
         roster = unjoined;
         roster = roster.with(rules().change(
-                        List.of(), roster.charter().toBuilder().setVoiding(made).build()));
+                        List.of(),
+                        roster.policy().toBuilder().setTokenRevocation(made).build()));
         now = Instant.ofEpochSecond(made - 60);
         obey(Order.newBuilder().setVoidTokens(true));
 
@@ -168,7 +169,7 @@ class RosterRulesTest {
         Member stored = roster.members().get(0).toBuilder()
                 .setState(Member.State.SHUT_OUT)
                 .build();
-        roster = roster.with(rules().change(List.of(stored), roster.charter()));
+        roster = roster.with(rules().change(List.of(stored), roster.policy()));
         roster = roster.with(rules().migrate());
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.2")).hasMessageContaining("a is shut out");
@@ -178,7 +179,7 @@ class RosterRulesTest {
 
     /** An agent tries its own certificate before its token. */
     @Test
-    void aKeyThat030ShutOutAndForgotIsBarredOnceItsCertificateIsShown() throws IOException {
+    void aKeyThat030ShutOutAndForgotIsRevokedOnceItsCertificateIsShown() throws IOException {
         X509Certificate old = shutOutAndLetInAs030Did();
         roster = roster.with(rules().recognise("a", old));
 
@@ -195,13 +196,13 @@ class RosterRulesTest {
     }
 
     @Test
-    void aVoidingEndsEveryTokenThatAHostHasJoinedWithWhateverItsDate() throws IOException {
-        makeTokenThatNamesNoVoiding();
+    void aTokenRevocationEndsEveryTokenThatAHostHasJoinedWithWhateverItsDate() throws IOException {
+        makeTokenThatNamesNoTokenRevocation();
         now = token.getNotBefore().toInstant().minusSeconds(60);
         join("a", "r0", "192.0.2.1");
         obey(Order.newBuilder().setVoidTokens(true));
 
-        assertThat(Token.voidingsOutlasted(token)).isLessThan(roster.charter().getVoiding());
+        assertThat(Token.revocationsOutlasted(token)).isLessThan(roster.policy().getTokenRevocation());
     }
 
     @Test
@@ -213,11 +214,13 @@ class RosterRulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a token that names no voiding goes by its date", withExceptions = AssertionError.class)
-    void aVoidingEndsATokenOfHelmsWhoseMakersClockWasAhead() throws IOException {
-        makeTokenThatNamesNoVoiding();
+    @ExpectedToFail(
+            value = "a token that names no token revocation goes by its date",
+            withExceptions = AssertionError.class)
+    void aTokenRevocationEndsATokenOfHelmsWhoseMakersClockWasAhead() throws IOException {
+        makeTokenThatNamesNoTokenRevocation();
         now = token.getNotBefore().toInstant().minusSeconds(60);
-        obey(Order.newBuilder().setVoidTokens(true).setVoidingMin(now.getEpochSecond()));
+        obey(Order.newBuilder().setVoidTokens(true).setTokenRevocationMin(now.getEpochSecond()));
         now = now.plusSeconds(120);
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("void");
@@ -231,7 +234,7 @@ class RosterRulesTest {
                 .setAddress(address)
                 .addOtherKeyDigests(key)
                 .build();
-        roster = roster.with(rules().change(List.of(holder), roster.charter()));
+        roster = roster.with(rules().change(List.of(holder), roster.policy()));
         roster = roster.with(rules().hear(roster.members().get(1)));
         return key;
     }
@@ -265,11 +268,11 @@ class RosterRulesTest {
     }
 
     private void changeAs030Did(Member.Builder entry) {
-        roster = roster.with(rules().change(List.of(entry.build()), roster.charter()));
+        roster = roster.with(rules().change(List.of(entry.build()), roster.policy()));
         roster = roster.with(rules().migrate());
     }
 
-    private void makeTokenThatNamesNoVoiding() throws IOException {
+    private void makeTokenThatNamesNoTokenRevocation() throws IOException {
         token = Certificates.listedIn(Authority.in(directory)
                         .issue(new NodeId(NodeId.Role.AGENT, 3), List.of("a"))
                         .certificate())
@@ -286,7 +289,7 @@ class RosterRulesTest {
                         .token(
                                 byItsMakersClock,
                                 Duration.ofDays(7),
-                                roster.charter().getVoiding(),
+                                roster.policy().getTokenRevocation(),
                                 List.of()))
                 .get(0);
     }

@@ -38,7 +38,7 @@ class StoredTrustTest {
     private Roster roster = Roster.EMPTY;
 
     @BeforeEach
-    void takeOffice() throws IOException {
+    void becomeActive() throws IOException {
         StoredDirectories.unzip("f8a86fc8-joined", directory);
         roster = StoredDirectories.open(List.of(directory.resolve("replica")))
                 .get(0)
@@ -75,7 +75,7 @@ class StoredTrustTest {
     void aStoredAuthorityMakesNewTokens() throws IOException {
         String text = Authority.existing(directory.resolve("site"))
                 .signer()
-                .token(UPGRADE, Duration.ofDays(1), roster.charter().getVoiding(), List.of());
+                .token(UPGRADE, Duration.ofDays(1), roster.policy().getTokenRevocation(), List.of());
         X509Certificate token = Certificates.parse(text).get(0);
         assertThat(Certificates.read(filesOf("sound").tls()).vouchFor(token)).isTrue();
 

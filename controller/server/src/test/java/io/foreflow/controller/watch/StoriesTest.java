@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.watch.ShuffleStory.State;
 import io.foreflow.wire.AgentReport;
@@ -590,11 +590,11 @@ class StoriesTest {
     }
 
     @Test
-    void aThousandSpellsThatAreToldAgainKeepTheirSum() {
+    void aThousandIntervalsThatAreToldAgainKeepTheirSum() {
         // An agent keeps fewer than the leader, so the two have moved them to different times.
-        Spells agents = Spells.keepingSum(64);
+        Intervals agents = Intervals.keepingSum(64);
         ShuffleReport.Builder shuffle = fetched(TrafficCounts.newBuilder().setManagedBytes(600));
-        for (int spell = 0; spell < 1000; spell++) {
+        for (int interval = 0; interval < 1000; interval++) {
             agents.add(nowMillis, nowMillis + 10);
             nowMillis += 1000;
             report(0, 1, shuffle.clone().addAllFetchingAgeMillis(List.of(1000L, 990L)));

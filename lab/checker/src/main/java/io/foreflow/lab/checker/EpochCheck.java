@@ -44,7 +44,7 @@ record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
         }
     }
 
-    /** A term is won once. Its winner takes office again whenever the topology changes, and nobody else does. */
+    /** A term is won once. Its winner becomes active again whenever the topology changes, and nobody else does. */
     private void checkOneLeaderEachTerm() {
         checkOnceEachTerm("leader_knows", (first, again) -> false);
         checkOnceEachTerm(
@@ -83,7 +83,7 @@ record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
             findings.violation(
                     Promise.EPOCHS,
                     event,
-                    "%s %s of term %d after term %d had taken office"
+                    "%s %s of term %d after term %d had become active"
                             .formatted(event.node(), deed, event.term(), current));
         }
     }

@@ -207,7 +207,7 @@ class CheckerTest {
 
     /** A replica that restarts in a container has the same process id, and so writes on in the same file. */
     @Test
-    void aLeaderMayTakeOfficeAgainInItsTermButMayNotWinItAgain() throws IOException {
+    void aLeaderMayBecomeActiveAgainInItsTermButMayNotWinItAgain() throws IOException {
         String again = CLEAN + "2300 controller1 took_office 'term':2\n";
 
         assertThat(judge(again).violations()).isEmpty();

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.lab.checker.Checker;
 import io.foreflow.lab.checker.Promise;
 import io.foreflow.lab.checker.Verdict;
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,7 +103,7 @@ class BrokenMechanismTest {
             ControllerMachine deposed = world.leader().orElseThrow();
             ReceiverNode leaf = world.leaves.get(0);
             cutFromPeers(world, List.of(deposed), 10 * SECOND);
-            world.weather.cast(Spell.cut((from, to) -> to == leaf && from != deposed), 10 * SECOND);
+            world.weather.impose(Impairment.cut((from, to) -> to == leaf && from != deposed), 10 * SECOND);
             deposed.life.pause(2 * SECOND);
             world.time.runFor(4 * SECOND);
         });
@@ -176,8 +176,8 @@ class BrokenMechanismTest {
                 submitJobs(world);
                 successor.dialler.missesPings = true;
                 world.time.runFor(500 * MS);
-                world.weather.cast(
-                        Spell.cut((from, to) ->
+                world.weather.impose(
+                        Impairment.cut((from, to) ->
                                 from instanceof ControllerMachine && to instanceof AgentMachine && to.id.index() < 2),
                         500 * MS);
                 leader.replica.resign(leader.replica.status().term(), successor.id.index());
@@ -201,7 +201,8 @@ class BrokenMechanismTest {
     @Test
     void withoutReorderingReducersGetWrongBytes() {
         compare(Sabotage.NO_REORDERING, Promise.BYTES, 3, world -> {
-            world.weather.cast(new Spell((from, to) -> from == world.spines.get(0), 0, 0, 1, 30 * MS), 5 * SECOND);
+            world.weather.impose(
+                    new Impairment((from, to) -> from == world.spines.get(0), 0, 0, 1, 30 * MS), 5 * SECOND);
             submitJobs(world);
             world.time.runFor(10 * SECOND);
         });
@@ -222,7 +223,7 @@ class BrokenMechanismTest {
     }
 
     private static void cutFromPeers(World world, List<ControllerMachine> some, long spanNanos) {
-        world.weather.cast(Spell.betweenControllers(some), spanNanos);
+        world.weather.impose(Impairment.betweenControllers(some), spanNanos);
     }
 
     private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> story) {

@@ -2,7 +2,7 @@ package io.foreflow.lab.protocolsim;
 
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,7 +20,7 @@ class DeafLeaderTest {
             long term = leader.controller.leadership().term();
             AgentMachine agent = world.agents.get(1);
 
-            world.weather.cast(Spell.cut((from, to) -> to == leader), 5 * SECOND);
+            world.weather.impose(Impairment.cut((from, to) -> to == leader), 5 * SECOND);
 
             world.time.demand(
                     "placement resumes",

@@ -4,7 +4,7 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.history.History;
 import io.foreflow.controller.raft.logic.Positions;
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import io.foreflow.wire.replica.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,8 +98,8 @@ final class Faults {
                 cut((from, to) -> side.contains(from) != side.contains(to), spanNanos);
             }
             case LEADER_CUT_FROM_PEERS ->
-                world.weather.cast(
-                        Spell.betweenControllers(List.of(world.leader().orElse(controller))), spanNanos);
+                world.weather.impose(
+                        Impairment.betweenControllers(List.of(world.leader().orElse(controller))), spanNanos);
             case STORM ->
                 storm(time.chance(0.5) ? (from, to) -> true : (from, to) -> from == node || to == node, spanNanos);
             case RESTART_ALL -> world.controllers.forEach(each -> restart(each, time.random.nextLong(spanNanos)));
@@ -135,12 +135,12 @@ final class Faults {
     }
 
     private void cut(BiPredicate<Node, Node> hits, long spanNanos) {
-        world.weather.cast(Spell.cut(hits), spanNanos);
+        world.weather.impose(Impairment.cut(hits), spanNanos);
     }
 
     private void storm(BiPredicate<Node, Node> hits, long spanNanos) {
         long delayMaxNanos = time.between(5 * MS, SPAN_MAX_NANOS);
-        world.weather.cast(new Spell(hits, rate(), rate(), rate(), delayMaxNanos), spanNanos);
+        world.weather.impose(new Impairment(hits, rate(), rate(), rate(), delayMaxNanos), spanNanos);
     }
 
     private double rate() {

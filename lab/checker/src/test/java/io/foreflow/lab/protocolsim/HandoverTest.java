@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A leader gives up office of its own accord. */
+/** A leader gives up leadership of its own accord. */
 class HandoverTest {
     private World world;
 
@@ -108,7 +108,7 @@ class HandoverTest {
 
     private void demandAnotherLeaderAfterCuttingOff(ControllerMachine leader) {
         long term = leader.replica.status().term();
-        world.weather.cast(Weather.Spell.cut((from, to) -> from == leader || to == leader), 120 * SECOND);
+        world.weather.impose(Weather.Impairment.cut((from, to) -> from == leader || to == leader), 120 * SECOND);
         world.time.demand("one leads", 60 * SECOND, () -> world.promises.latestTerm() > term);
     }
 
@@ -141,8 +141,9 @@ class HandoverTest {
             world.jobs.submit();
             world.time.runFor(300 * MS);
 
-            world.weather.cast(
-                    Weather.Spell.cut((from, to) -> from instanceof ControllerMachine && to instanceof AgentMachine),
+            world.weather.impose(
+                    Weather.Impairment.cut(
+                            (from, to) -> from instanceof ControllerMachine && to instanceof AgentMachine),
                     SECOND);
             leader.replica.resign(leader.replica.status().term(), successor.id.index());
             world.time.runFor(10 * MS);
@@ -152,7 +153,7 @@ class HandoverTest {
             }
 
             // One that has died before its successor heard of the handover may be elected again.
-            world.time.demand("one takes office", 2 * SECOND, () -> world.leader()
+            world.time.demand("one becomes active", 2 * SECOND, () -> world.leader()
                     .filter(next -> (restarts || next != leader)
                             && next.controller.leadership().active())
                     .isPresent());

@@ -4,7 +4,7 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,7 +43,7 @@ class NamingTest {
         int leader = world.leader().orElseThrow().id.index();
         List<ControllerMachine> order = new ArrayList<>(world.controllers);
         Collections.rotate(order, -leader);
-        world.weather.cast(Spell.betweenControllers(order.subList(1, 3)), SECOND);
+        world.weather.impose(Impairment.betweenControllers(order.subList(1, 3)), SECOND);
         world.jobs.submit();
         world.time.runFor(SECOND);
         assertThat(world.tally.acknowledged).isPositive();

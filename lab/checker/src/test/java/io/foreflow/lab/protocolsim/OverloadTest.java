@@ -11,8 +11,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that is behind must not be given more work for it. */
 class OverloadTest {
-    private static final Weather.Spell SLOW_ANSWERS =
-            new Weather.Spell((from, to) -> from instanceof AgentMachine, 0, 0, 1, 4 * SECOND, 4 * SECOND + 1);
+    private static final Weather.Impairment SLOW_ANSWERS =
+            new Weather.Impairment((from, to) -> from instanceof AgentMachine, 0, 0, 1, 4 * SECOND, 4 * SECOND + 1);
 
     private World world;
 
@@ -56,7 +56,7 @@ class OverloadTest {
         world.shakesHands = shakesHands;
         ControllerMachine leader = world.startFor(5 * SECOND);
         List.copyOf(leader.lines).forEach(Line::close);
-        world.weather.cast(SLOW_ANSWERS, 60 * SECOND);
+        world.weather.impose(SLOW_ANSWERS, 60 * SECOND);
         world.time.runFor(30 * SECOND);
         List<Line> lines = List.copyOf(leader.lines);
 
@@ -71,12 +71,12 @@ class OverloadTest {
         world.shakesHands = true;
         world.startFor(5 * SECOND);
         world.controllers.forEach(each -> List.copyOf(each.lines).forEach(Line::close));
-        world.weather.cast(SLOW_ANSWERS, 20 * SECOND);
+        world.weather.impose(SLOW_ANSWERS, 20 * SECOND);
         world.time.runFor(40 * SECOND);
         AgentMachine agent = world.agents.get(0);
         int reconnections = agent.reconnections;
 
-        world.weather.cast(Weather.Spell.cut((from, to) -> to == agent), 10 * SECOND);
+        world.weather.impose(Weather.Impairment.cut((from, to) -> to == agent), 10 * SECOND);
         world.time.runFor(3300 * MS);
 
         assertThat(agent.reconnections - reconnections).isEqualTo(3);

@@ -4,7 +4,7 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import io.foreflow.wire.replica.Position;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -50,8 +50,8 @@ class RecoveringTest {
         start(seed, 5);
         List<ControllerMachine> newcomers = recover(2);
 
-        world.weather.cast(
-                new Spell((from, to) -> newcomers.contains(from) && newcomers.contains(to), 0, 0, 1, 200 * MS),
+        world.weather.impose(
+                new Impairment((from, to) -> newcomers.contains(from) && newcomers.contains(to), 0, 0, 1, 200 * MS),
                 5 * SECOND);
 
         demandAllCaughtUp();
@@ -95,8 +95,9 @@ class RecoveringTest {
             int place = world.time.random.nextInt(replicas);
             ControllerMachine machine = world.controllers.get(place);
             // One replica misses what happens meanwhile.
-            world.weather.cast(
-                    Spell.betweenControllers(List.of(any(world.controllers))), world.time.between(10 * MS, SECOND));
+            world.weather.impose(
+                    Impairment.betweenControllers(List.of(any(world.controllers))),
+                    world.time.between(10 * MS, SECOND));
 
             switch (any(List.of(Operation.values()))) {
                 case REPLACE -> replace(place);

@@ -4,7 +4,7 @@ import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.controller.raft.ReplicaStatus.Role;
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -156,8 +156,8 @@ class RejoiningTest {
         IntStream.range(0, 5).forEach(job -> world.jobs.submit());
         world.time.runFor(20 * SECOND);
         ControllerMachine follower = followers.get(0);
-        world.weather.cast(
-                new Spell((from, to) -> from == leader && to == follower, 0, 0, 1, SECOND / 10, SECOND / 10 + 1),
+        world.weather.impose(
+                new Impairment((from, to) -> from == leader && to == follower, 0, 0, 1, SECOND / 10, SECOND / 10 + 1),
                 60 * SECOND);
         List<Long> offsets = new ArrayList<>();
         leader.dialler.onSend = (to, message) -> {

@@ -4,7 +4,7 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ class ReplacingTest {
         world.time.runFor(2 * SECOND);
         replaced = world.controllers.get(replicas - 1);
         successor = new ControllerMachine(world, replicas - 1);
-        world.weather.cast(Spell.betweenControllers(List.of(replaced)), 3 * SECOND);
+        world.weather.impose(Impairment.betweenControllers(List.of(replaced)), 3 * SECOND);
         if (byName) {
             new Replacements(world).byName(successor, MS);
         } else {
@@ -48,7 +48,7 @@ class ReplacingTest {
         side.forEach(mislead);
         world.time.runFor(400 * MS);
         side.add(replaced);
-        world.weather.cast(Spell.betweenControllers(side), 10 * SECOND);
+        world.weather.impose(Impairment.betweenControllers(side), 10 * SECOND);
         world.time.runFor(4 * SECOND);
         return world.machines.stream().filter(ControllerMachine::leads).count();
     }
@@ -100,7 +100,7 @@ class ReplacingTest {
         replaced = world.controllers.get(2);
         world.time.demand("all take part", SECOND, () -> world.controllers.stream()
                 .allMatch(each -> each.disk.recover().ballot().isPresent()));
-        world.weather.cast(Spell.betweenControllers(List.of(replaced)), 3 * SECOND);
+        world.weather.impose(Impairment.betweenControllers(List.of(replaced)), 3 * SECOND);
     }
 
     @Test
@@ -133,7 +133,7 @@ class ReplacingTest {
         world.time.runFor(2 * SECOND);
 
         for (ControllerMachine emptied : world.controllers.subList(0, 2)) {
-            world.weather.cast(Spell.betweenControllers(List.of(emptied, replaced)), SECOND);
+            world.weather.impose(Impairment.betweenControllers(List.of(emptied, replaced)), SECOND);
             empty(emptied);
             world.time.runFor(4 * SECOND);
         }

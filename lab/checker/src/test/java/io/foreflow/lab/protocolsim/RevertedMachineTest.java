@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.controller.ledger.Completeness;
 import io.foreflow.controller.ledger.Ledger;
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import io.foreflow.wire.Transfers;
 import io.foreflow.wire.replica.Appended;
 import io.foreflow.wire.replica.PeerMessage;
@@ -52,7 +52,7 @@ class RevertedMachineTest {
     @ValueSource(ints = {0, 10})
     void nothingIsLostIfTheOtherFollowerHasHeardFromTheRevertedOneSinceItsSnapshot(int secondsAlone) {
         forgetWhatItSaysTo(List.of(leader, behind));
-        world.weather.cast(Spell.betweenControllers(List.of(reverted)), secondsAlone * SECOND);
+        world.weather.impose(Impairment.betweenControllers(List.of(reverted)), secondsAlone * SECOND);
         leader.kill(true);
 
         bringTheLeaderBackAfter((3 + secondsAlone) * SECOND);
@@ -121,8 +121,8 @@ class RevertedMachineTest {
     private void forgetWhatItSaysTo(List<ControllerMachine> hearers) {
         reverted.reverted = true;
         reverted.life.pause(FORGOTTEN_NANOS);
-        world.weather.cast(Spell.betweenControllers(List.of(leader)), FORGOTTEN_NANOS);
-        world.weather.cast(Spell.betweenControllers(List.of(reverted)), FORGOTTEN_NANOS);
+        world.weather.impose(Impairment.betweenControllers(List.of(leader)), FORGOTTEN_NANOS);
+        world.weather.impose(Impairment.betweenControllers(List.of(reverted)), FORGOTTEN_NANOS);
         for (ControllerMachine hearer : hearers) {
             hearer.dialler.onSend = (to, message) -> {
                 if (to == reverted.id.index()) {

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.controller.ledger.Completeness;
 import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.lab.protocolsim.Violation.Promise;
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,7 +141,7 @@ class RollCallTest {
             world.agents.stream()
                     .filter(agent -> world.time.chance(0.4))
                     .forEach(agent -> cutOff(agent, world.time.between(10 * MS, 5 * SECOND)));
-            world.weather.cast(new Spell((from, to) -> true, 0.02, 0.02, 0.02, 50 * MS), 2 * SECOND);
+            world.weather.impose(new Impairment((from, to) -> true, 0.02, 0.02, 0.02, 50 * MS), 2 * SECOND);
             Loss loss = Loss.values()[world.time.random.nextInt(Loss.values().length)];
             loss.strike(world, backups, Instant.parse("2027-01-01T00:00:00Z").plusSeconds(10_000L * round));
             world.time.demand(
@@ -173,7 +173,7 @@ class RollCallTest {
     }
 
     private void cutOff(AgentMachine agent, long spanNanos) {
-        world.weather.cast(Spell.cut((from, to) -> from == agent || to == agent), spanNanos);
+        world.weather.impose(Impairment.cut((from, to) -> from == agent || to == agent), spanNanos);
     }
 
     private Ledger ledger() {

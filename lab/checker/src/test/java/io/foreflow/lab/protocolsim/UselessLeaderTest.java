@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.fixtures.ListedOutput;
-import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.lab.protocolsim.Weather.Impairment;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,8 +36,8 @@ class UselessLeaderTest {
         begin(replicas);
         List<AgentMachine> cut = world.agents.subList(0, hosts);
 
-        world.weather.cast(
-                Spell.cut((from, to) -> (inward && to == leader && cut.contains(from))
+        world.weather.impose(
+                Impairment.cut((from, to) -> (inward && to == leader && cut.contains(from))
                         || (outward && from == leader && cut.contains(to))),
                 2 * TROUBLE_NANOS);
 
@@ -48,8 +48,8 @@ class UselessLeaderTest {
     void givesWayWhenItsAgentsAreTooFarForALease() {
         begin(3);
 
-        world.weather.cast(
-                new Spell((from, to) -> from == leader && to instanceof AgentMachine, 0, 0, 1, 900 * MS),
+        world.weather.impose(
+                new Impairment((from, to) -> from == leader && to instanceof AgentMachine, 0, 0, 1, 900 * MS),
                 2 * TROUBLE_NANOS);
 
         demandPlacementWithin(30 * SECOND);
@@ -77,7 +77,7 @@ class UselessLeaderTest {
     }
 
     @Test
-    void officeStaysOnASlowLinkThatLetsMostLeasesLast() {
+    void leadershipStaysOnASlowLinkThatLetsMostLeasesLast() {
         beginOnASlowLink(3, 2000);
 
         world.time.runFor(60 * SECOND);
@@ -113,14 +113,14 @@ class UselessLeaderTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void officeStaysWhenEveryReplicaHasTheSameTrouble(boolean stuck) {
+    void leadershipStaysWhenEveryReplicaHasTheSameTrouble(boolean stuck) {
         begin(3);
 
         if (stuck) {
             world.controllers.forEach(
                     each -> each.threadOf(ControllerMachine.Part.PLANNING).spend(TROUBLE_NANOS));
         } else {
-            world.weather.cast(Spell.cut((from, to) -> from instanceof AgentMachine), 60 * SECOND);
+            world.weather.impose(Impairment.cut((from, to) -> from instanceof AgentMachine), 60 * SECOND);
         }
         world.time.runFor(TROUBLE_NANOS + 5 * SECOND);
 
@@ -129,7 +129,7 @@ class UselessLeaderTest {
     }
 
     @Test
-    void officeStaysWhenEveryLedgerIsStuck() {
+    void leadershipStaysWhenEveryLedgerIsStuck() {
         begin(3);
 
         world.controllers.forEach(
@@ -145,7 +145,7 @@ class UselessLeaderTest {
         "3, 0, 3, 100", "3, 0, 3, 150", "3, 0, 3, 400", "3, 0, 3, 1500", "3, 0, 3, 5000", "3, 0, 1, 400",
         "3, 0, 1, 5000", "3, 0, 2, 400", "3, 1, 2, 400", "3, 1, 2, 5000", "5, 1, 3, 400", "5, 0, 2, 400"
     })
-    void officeStaysOnSlowDisks(int replicas, int firstAfterLeader, int slowDisks, long syncMillis) {
+    void leadershipStaysOnSlowDisks(int replicas, int firstAfterLeader, int slowDisks, long syncMillis) {
         begin(replicas);
         predictForAMinute();
 
@@ -161,7 +161,7 @@ class UselessLeaderTest {
     }
 
     @Test
-    void officeStaysWhenTheLedgerIsFull() {
+    void leadershipStaysWhenTheLedgerIsFull() {
         begin(3, 10);
 
         Shuffle large = Shuffle.of("large", 0);
@@ -176,13 +176,13 @@ class UselessLeaderTest {
     @Test
     void givesWayAtOnceAfterHandoversThatMendedNothing() {
         begin(3);
-        world.weather.cast(
-                new Spell((from, to) -> from instanceof AgentMachine, 0, 0, 1, 170 * MS, 180 * MS), 240 * SECOND);
+        world.weather.impose(
+                new Impairment((from, to) -> from instanceof AgentMachine, 0, 0, 1, 170 * MS, 180 * MS), 240 * SECOND);
         world.time.runFor(245 * SECOND);
         term = world.promises.latestTerm();
         leader = world.leader().orElseThrow();
 
-        world.weather.cast(Spell.cut((from, to) -> from instanceof AgentMachine && to == leader), TROUBLE_NANOS);
+        world.weather.impose(Impairment.cut((from, to) -> from instanceof AgentMachine && to == leader), TROUBLE_NANOS);
 
         world.time.demand("another replica serves", 10 * SECOND, () -> world.allLeasedAfter(term));
     }
@@ -214,7 +214,7 @@ class UselessLeaderTest {
     }
 
     @Test
-    void officeStaysWhileAPlannerWorksOffSecondsOfBacklog() {
+    void leadershipStaysWhileAPlannerWorksOffSecondsOfBacklog() {
         begin(3);
 
         leader.planSlowly(8 * SECOND);
@@ -237,12 +237,13 @@ class UselessLeaderTest {
     }
 
     @Test
-    void officeStaysWithOneSlowDiskOfTheTwoThatAreLeft() {
+    void leadershipStaysWithOneSlowDiskOfTheTwoThatAreLeft() {
         begin(3);
         predictForAMinute();
 
-        world.weather.cast(
-                Spell.betweenControllers(List.of(world.controllers.get((leader.id.index() + 1) % 3))), TROUBLE_NANOS);
+        world.weather.impose(
+                Impairment.betweenControllers(List.of(world.controllers.get((leader.id.index() + 1) % 3))),
+                TROUBLE_NANOS);
         leader.disk.slownessNanos = 400 * MS;
         world.time.runFor(60 * SECOND);
 
@@ -255,7 +256,8 @@ class UselessLeaderTest {
         predictForAMinute();
         ControllerMachine deaf = world.controllers.get((leader.id.index() + 1) % 3);
 
-        world.weather.cast(Spell.cut((from, to) -> from instanceof ControllerMachine && to == deaf), TROUBLE_NANOS);
+        world.weather.impose(
+                Impairment.cut((from, to) -> from instanceof ControllerMachine && to == deaf), TROUBLE_NANOS);
         world.controllers.get((leader.id.index() + 2) % 3).disk.slownessNanos = 400 * MS;
         world.time.runFor(60 * SECOND);
 
@@ -294,8 +296,8 @@ class UselessLeaderTest {
         begin(3);
 
         // Each replica lacks one host, so none would do better.
-        world.weather.cast(
-                Spell.cut((from, to) -> from instanceof AgentMachine
+        world.weather.impose(
+                Impairment.cut((from, to) -> from instanceof AgentMachine
                         && to instanceof ControllerMachine
                         && from.id.index() == (to.id.index() + 3 - leader.id.index()) % 3),
                 2 * TROUBLE_NANOS);
@@ -308,12 +310,12 @@ class UselessLeaderTest {
     /** With the shorter delays, a lease comes and goes. */
     @ParameterizedTest
     @CsvSource({"1, true", "160, false"})
-    void keepsOfficeAndTheTransfersOfAHostThatIsTooFarForALease(long delayMinMillis, boolean mayHaveALease) {
+    void keepsLeadershipAndTheTransfersOfAHostThatIsTooFarForALease(long delayMinMillis, boolean mayHaveALease) {
         begin(3);
         AgentMachine far = world.agents.get(0);
 
-        world.weather.cast(
-                new Spell((from, to) -> from == leader && to == far, 0, 0, 1, delayMinMillis * MS, 900 * MS),
+        world.weather.impose(
+                new Impairment((from, to) -> from == leader && to == far, 0, 0, 1, delayMinMillis * MS, 900 * MS),
                 2 * TROUBLE_NANOS);
         world.time.runFor(TROUBLE_NANOS);
 
@@ -338,8 +340,8 @@ class UselessLeaderTest {
     }
 
     private void moveLeaderFromAgents(long delayMillis) {
-        world.weather.cast(
-                new Spell(
+        world.weather.impose(
+                new Impairment(
                         (from, to) -> from instanceof AgentMachine && to == leader,
                         0,
                         0,

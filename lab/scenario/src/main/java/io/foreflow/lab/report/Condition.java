@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.DoubleStream;
 
 /** What a scenario's events leave of a link's or disk's rate, over time. Capacities multiply, and other traffic adds up. */
-record Condition(List<Spell> spells) {
-    record Spell(Effect effect, double fromS, double toS) {
+record Condition(List<Interval> intervals) {
+    record Interval(Effect effect, double fromS, double toS) {
         double keptShare() {
             return effect instanceof Effect.Capacity kept ? kept.share() : effect instanceof Fault ? 0 : 1;
         }
@@ -17,7 +17,7 @@ record Condition(List<Spell> spells) {
 
     static Condition of(List<Event> events) {
         return new Condition(events.stream()
-                .map(event -> new Spell(
+                .map(event -> new Interval(
                         event.effect(),
                         event.at().toMillis() / 1e3,
                         event.until().map(end -> end.toMillis() / 1e3).orElse(Double.MAX_VALUE)))
@@ -26,26 +26,28 @@ record Condition(List<Spell> spells) {
 
     /** Keeps the events that touch this link, disk or machine's link. */
     Condition at(Target part) {
-        return new Condition(
-                spells.stream().filter(spell -> touches(spell.effect, part)).toList());
+        return new Condition(intervals.stream()
+                .filter(interval -> touches(interval.effect, part))
+                .toList());
     }
 
     /** The targets of the events that leave it nothing, of those that begin before then. */
     List<Target> stoppedBy(double endS) {
-        return spells.stream()
-                .filter(spell -> spell.fromS < endS && new Condition(List.of(spell)).shareAt(spell.fromS) == 0)
-                .map(spell -> spell.effect.target())
+        return intervals.stream()
+                .filter(interval ->
+                        interval.fromS < endS && new Condition(List.of(interval)).shareAt(interval.fromS) == 0)
+                .map(interval -> interval.effect.target())
                 .distinct()
                 .toList();
     }
 
     double meanShare(double fromS, double toS) {
-        if (spells.isEmpty()) {
+        if (intervals.isEmpty()) {
             return 1;
         }
         double[] edges = DoubleStream.concat(
                         DoubleStream.of(fromS, toS),
-                        spells.stream().flatMapToDouble(spell -> DoubleStream.of(spell.fromS, spell.toS)))
+                        intervals.stream().flatMapToDouble(interval -> DoubleStream.of(interval.fromS, interval.toS)))
                 .filter(edge -> fromS <= edge && edge <= toS)
                 .sorted()
                 .toArray();
@@ -59,10 +61,10 @@ record Condition(List<Spell> spells) {
     private double shareAt(double timeS) {
         double kept = 1;
         double taken = 0;
-        for (Spell spell : spells) {
-            if (spell.fromS <= timeS && timeS < spell.toS) {
-                kept *= spell.keptShare();
-                taken += spell.effect instanceof Effect.Background other ? other.share() : 0;
+        for (Interval interval : intervals) {
+            if (interval.fromS <= timeS && timeS < interval.toS) {
+                kept *= interval.keptShare();
+                taken += interval.effect instanceof Effect.Background other ? other.share() : 0;
             }
         }
         return Math.max(0, kept - taken);

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * The outcome of consensus without its messages. Any fault takes a replica out. The leader's decisions end one lease
- * after it or its majority is lost, and another takes office one election after a majority is there.
+ * after it or its majority is lost, and another becomes active one election after a majority is there.
  */
 final class Quorum {
     static final long LEASE_NANOS = 150_000_000;
@@ -28,7 +28,7 @@ final class Quorum {
         this.controller = controller;
         this.faults = new int[replicas];
         this.election = clock.timer(this::elect);
-        controller.setInOffice(true);
+        controller.setActive(true);
     }
 
     /** Takes out the replicas that the target means now. Returns what brings them back. */
@@ -63,7 +63,7 @@ final class Quorum {
         if (leader != NOBODY && (faults[leader] > 0 || !majority)) {
             leader = NOBODY;
             lostNanos = clock.nowNanos();
-            clock.after(LEASE_NANOS, () -> controller.setInOffice(false));
+            clock.after(LEASE_NANOS, () -> controller.setActive(false));
         }
         if (!majority) {
             election.cancel();
@@ -74,6 +74,6 @@ final class Quorum {
 
     private void elect() {
         leader = healthy().findFirst().orElseThrow();
-        controller.setInOffice(true);
+        controller.setActive(true);
     }
 }

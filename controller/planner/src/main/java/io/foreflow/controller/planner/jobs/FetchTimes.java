@@ -1,7 +1,7 @@
 package io.foreflow.controller.planner.jobs;
 
 import io.foreflow.common.model.Shuffle;
-import io.foreflow.common.status.Spells;
+import io.foreflow.common.status.Intervals;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleReport;
@@ -18,11 +18,11 @@ final class FetchTimes {
     /** Beyond it, the job that was reported longest ago is forgotten. */
     private static final int JOBS_MAX = 10_000;
 
-    private static final int SPELLS_MAX = 256;
+    private static final int INTERVALS_MAX = 256;
     /** Reports that are sent again date the same fetches a little differently. */
     private static final double NOTABLE_SECONDS = 0.25;
 
-    private final Object2ObjectLinkedOpenHashMap<String, Spells> byJob = new Object2ObjectLinkedOpenHashMap<>();
+    private final Object2ObjectLinkedOpenHashMap<String, Intervals> byJob = new Object2ObjectLinkedOpenHashMap<>();
 
     /** Those that it heard of before any figure was stored. */
     private final Set<String> ownJobs = new HashSet<>();
@@ -31,7 +31,7 @@ final class FetchTimes {
     private final Set<String> toldOfJobs = new LinkedHashSet<>();
 
     private final RunLog log;
-    /** How far the time of day is ahead of the spells' clock. */
+    /** How far the time of day is ahead of the intervals' clock. */
     private long aheadMillis;
 
     FetchTimes(RunLog log) {
@@ -44,16 +44,17 @@ final class FetchTimes {
                         report.getInheritedList().stream(), report.getShufflesList().stream())
                 .toList()) {
             String job = log.idOf(Shuffle.applicationOf(shuffle.getName()));
-            Spells spells = Objects.requireNonNullElseGet(byJob.get(job), () -> Spells.keepingSum(SPELLS_MAX));
+            Intervals intervals =
+                    Objects.requireNonNullElseGet(byJob.get(job), () -> Intervals.keepingSum(INTERVALS_MAX));
             // A service's log tells only when fetches have ended.
             if (shuffle.getWaits().getUntimedBytes() == 0) {
-                spells.addFetches(shuffle, steadyMillis);
+                intervals.addFetches(shuffle, steadyMillis);
             }
             if (!ownJobs.contains(job)
                     && log.find(job).filter(JobRun::hasFetchingSeconds).isEmpty()) {
                 ownJobs.add(job);
             }
-            byJob.putAndMoveToLast(job, spells);
+            byJob.putAndMoveToLast(job, intervals);
             toldOfJobs.add(job);
             if (byJob.size() > JOBS_MAX) {
                 ownJobs.remove(byJob.firstKey());
@@ -65,8 +66,8 @@ final class FetchTimes {
 
     /** The run with that time, if it has ended and agents have told of more than it has. */
     synchronized JobRun completed(JobRun run) {
-        Spells spells = byJob.get(run.getId());
-        if (spells == null || run.getEndMillis() == 0) {
+        Intervals intervals = byJob.get(run.getId());
+        if (intervals == null || run.getEndMillis() == 0) {
             return run;
         }
         if (run.hasFetchingSeconds() && !ownJobs.contains(run.getId())) {
@@ -75,8 +76,8 @@ final class FetchTimes {
         }
         // A run's times are by another machine's clock, so they bound only what could be another run's.
         double seconds = log.reusedMillis(run.getId()) == Long.MIN_VALUE
-                ? spells.seconds()
-                : spells.secondsWithin(run.getStartMillis() - aheadMillis, run.getEndMillis() - aheadMillis);
+                ? intervals.seconds()
+                : intervals.secondsWithin(run.getStartMillis() - aheadMillis, run.getEndMillis() - aheadMillis);
         return run.hasFetchingSeconds() && seconds < run.getFetchingSeconds() + NOTABLE_SECONDS
                 ? run
                 : run.toBuilder().setFetchingSeconds((float) seconds).build();

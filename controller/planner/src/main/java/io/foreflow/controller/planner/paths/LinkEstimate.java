@@ -64,7 +64,7 @@ public final class LinkEstimate {
     /** When it was last full. */
     private long fullNanos;
 
-    /** When that spell of full windows began. */
+    /** When that interval of full windows began. */
     private long filledNanos;
 
     private double averageUnseen;

@@ -103,7 +103,7 @@ public final class LabCluster implements AutoCloseable {
                         () -> statuses.of(agent).join().path("hooks").asInt() > 0));
     }
 
-    /** Whether a controller's status is that of a leader in office. */
+    /** Whether a controller's status is that of an active leader. */
     public static boolean leads(JsonNode status) {
         return status.path("role").asText().equalsIgnoreCase("leader")
                 && status.path("ready").asBoolean();

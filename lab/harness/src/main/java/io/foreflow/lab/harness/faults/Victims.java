@@ -23,7 +23,7 @@ final class Victims {
     private static final long ELECTION_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** The controller in office, by its own word. */
+    /** The active controller, by its own word. */
     record Leader(NodeId node, long term) {}
 
     private final LabCluster cluster;

@@ -53,7 +53,7 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
     /** It stands for the position of every reducer that this leader logs. */
     private long term = 1;
     /** As the hub knows it. */
-    private boolean inOffice;
+    private boolean isActive;
 
     private long liveTransfersPeak;
 
@@ -102,11 +102,11 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
     }
 
     @Override
-    public void setInOffice(boolean nowInOffice) {
-        inOffice = nowInOffice;
+    public void setActive(boolean nowActive) {
+        isActive = nowActive;
         sessions.keySet().forEach(this::updateLease);
         toController.execute(() -> {
-            planning = nowInOffice;
+            planning = nowActive;
             planner = planning ? planner : planners.get();
             plan = planning ? plan : null;
             term += planning ? 0 : 1;
@@ -161,7 +161,7 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
 
     private void updateLease(NodeId node) {
         SimulatedSession session = session(node);
-        boolean leased = inOffice && session.reachable;
+        boolean leased = isActive && session.reachable;
         if (!session.nodeEnd.setLeased(leased)) {
             return;
         }

@@ -20,7 +20,7 @@ final class HederaPoller implements CentralPolicy {
     private final FlowNetwork network;
     private final Cluster cluster;
     private final Hedera hedera;
-    private boolean inOffice;
+    private boolean isActive;
 
     HederaPoller(Clock clock, Racks racks) {
         this.clock = clock;
@@ -32,8 +32,8 @@ final class HederaPoller implements CentralPolicy {
     }
 
     @Override
-    public void setInOffice(boolean nowInOffice) {
-        inOffice = nowInOffice;
+    public void setActive(boolean nowActive) {
+        isActive = nowActive;
     }
 
     private void poll() {
@@ -55,7 +55,7 @@ final class HederaPoller implements CentralPolicy {
     }
 
     private void place(List<Hedera.Reading> readings, Long2ObjectMap<BlockFetch> fetches) {
-        if (!inOffice) {
+        if (!isActive) {
             return;
         }
         int[] rules = new int[cluster.racks()];

@@ -20,7 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 
 /** One node's connection for questions about the roster. It may have one unanswered, so that no asker can fill a queue. */
-final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
+final class RosterEndpoint extends SimpleChannelInboundHandler<RosterQuestion> {
     /** Longer than the period of the largest cluster. */
     private static final int IDLE_SECONDS = 600;
 
@@ -28,7 +28,8 @@ final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
     private final BiFunction<RosterQuestion, X509Certificate, CompletableFuture<RosterAnswer>> answers;
     private boolean isAnswering;
 
-    RosterDoor(Executor thread, BiFunction<RosterQuestion, X509Certificate, CompletableFuture<RosterAnswer>> answers) {
+    RosterEndpoint(
+            Executor thread, BiFunction<RosterQuestion, X509Certificate, CompletableFuture<RosterAnswer>> answers) {
         this.thread = thread;
         this.answers = answers;
     }

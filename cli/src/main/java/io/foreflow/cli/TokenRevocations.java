@@ -10,17 +10,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What an operator's directory knows of the voidings of tokens. A token names the last voiding before it, so that their order
+ * What an operator's directory knows of the revocations of tokens. A token names the last token revocation before it, so that their order
  * rests on no clock.
  */
-record Voidings(Path directory) {
+record TokenRevocations(Path directory) {
     /** The last that a leader has told of. */
     private static final String HEARD = "voiding-heard";
 
     /** The highest that a token has named with no leader's word. The chart writes it too. */
     private static final String ASSUMED = "voiding-assumed";
 
-    /** The next voiding must have this number at least, to end every token that was made here. */
+    /** The next token revocation must have this number at least, to end every token that was made here. */
     long nextAt(Instant now) {
         return Stream.of(read(HEARD), read(ASSUMED))
                 .flatMap(Optional::stream)
@@ -29,27 +29,27 @@ record Voidings(Path directory) {
     }
 
     /** Returns the highest that it has heard of, which is an earlier leader's if the log has gone back. */
-    long hear(long voiding) {
-        return raise(HEARD, voiding);
+    long hear(long tokenRevocation) {
+        return raise(HEARD, tokenRevocation);
     }
 
-    /** For a token that is made with no leader at hand. A directory that has heard of none takes every voiding to be in the past. */
+    /** For a token that is made with no leader at hand. A directory that has heard of none takes every token revocation to be in the past. */
     long lastKnownAt(Instant now) {
         return read(HEARD).orElseGet(() -> raise(ASSUMED, now.getEpochSecond() - 1));
     }
 
-    private long raise(String name, long voiding) {
+    private long raise(String name, long tokenRevocation) {
         long known = read(name).orElse(0L);
         try {
-            if (voiding > known) {
-                DurableFile.writePublic(directory.resolve(name), voiding + "\n");
+            if (tokenRevocation > known) {
+                DurableFile.writePublic(directory.resolve(name), tokenRevocation + "\n");
             }
         } catch (IOException e) {
             // A mounted secret is read-only, and a shut-out must not depend on it.
-            System.err.println(
-                    BadInputException.describe("foreflow: the last voiding of tokens is not noted in " + directory, e));
+            System.err.println(BadInputException.describe(
+                    "foreflow: the last revocation of tokens is not noted in " + directory, e));
         }
-        return Math.max(known, voiding);
+        return Math.max(known, tokenRevocation);
     }
 
     private Optional<Long> read(String name) {

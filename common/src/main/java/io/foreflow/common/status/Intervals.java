@@ -5,27 +5,27 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
 /** The times during which something went on, in milliseconds. One thread at a time may use it. */
-public final class Spells {
+public final class Intervals {
     private final int countMax;
 
-    /** Each spell's start and end, ascending. */
+    /** Each interval's start and end, ascending. */
     private final LongArrayList bounds = new LongArrayList(0);
 
     private final boolean keepsSum;
 
-    /** Beyond so many spells, the shortest pause between two is forgotten. */
-    public Spells(int countMax) {
+    /** Beyond so many intervals, the shortest pause between two is forgotten. */
+    public Intervals(int countMax) {
         this(countMax, false);
     }
 
-    private Spells(int countMax, boolean keepsSum) {
+    private Intervals(int countMax, boolean keepsSum) {
         this.countMax = countMax;
         this.keepsSum = keepsSum;
     }
 
-    /** Beyond so many spells, one of the older half is moved up to its neighbour. */
-    public static Spells keepingSum(int countMax) {
-        return new Spells(countMax, true);
+    /** Beyond so many intervals, one of the older half is moved up to its neighbour. */
+    public static Intervals keepingSum(int countMax) {
+        return new Intervals(countMax, true);
     }
 
     /** It is quickest in the order of time. */
@@ -72,12 +72,12 @@ public final class Spells {
         }
     }
 
-    /** Each spell's start and end, ascending. */
+    /** Each interval's start and end, ascending. */
     public List<Long> bounds() {
         return List.copyOf(bounds);
     }
 
-    /** How long ago each spell began and ended. */
+    /** How long ago each interval began and ended. */
     public List<Long> ages(long nowMillis) {
         return bounds.longStream()
                 .mapToObj(millis -> Math.max(0, nowMillis - millis))

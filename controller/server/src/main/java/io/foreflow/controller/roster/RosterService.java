@@ -11,8 +11,8 @@ import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.Token;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.protocol.roster.Roster;
-import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.ClusterPolicy;
 import io.foreflow.wire.roster.Extent;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.Order;
@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A leader's side of joining: it enrols hosts, obeys operators, and retires the hosts that have vanished. One thread owns it. */
-final class Desk {
+final class RosterService {
     private static final int MISSED_QUESTIONS_MIN = 3;
 
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -47,7 +47,7 @@ final class Desk {
 
     private static final int CHANGE_MAX_BYTES = ReplicatedLog.ENTRY_MAX_BYTES * 3 / 4;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RosterService.class);
 
     /** What every answer needs, and is too dear to work out for each. */
     private record Summary(long version, int checksum, ByteString seal, Extent extent) {}
@@ -72,7 +72,7 @@ final class Desk {
     private long lossTerm;
     private Optional<Summary> summary = Optional.empty();
 
-    Desk(
+    RosterService(
             RosterLog replica,
             Network network,
             Optional<Signing> signing,
@@ -97,7 +97,7 @@ final class Desk {
     private RosterAnswer draft(RosterQuestion question, X509Certificate asker) {
         RosterAnswer.Builder answer = RosterAnswer.newBuilder();
         try {
-            if (!takeOffice()) {
+            if (!becomeActive()) {
                 return answer.build();
             }
             if (signing.isPresent() && Roster.isShortOf(summaryOf(replica.roster()).extent, question.getExtent())) {
@@ -137,8 +137,8 @@ final class Desk {
     /** Call it every two seconds. */
     void keepUp() throws IOException {
         try {
-            if (takeOffice()) {
-                updateCharter();
+            if (becomeActive()) {
+                updatePolicy();
                 signing.ifPresent(present -> retireAfter(present.settings().retireAfter()));
             }
         } catch (CompletionException deposed) {
@@ -147,14 +147,14 @@ final class Desk {
     }
 
     /** Returns whether this replica leads. What an earlier leader heard is unknown, so every host starts a term as just heard. */
-    private boolean takeOffice() throws IOException {
+    private boolean becomeActive() throws IOException {
         long leading = replica.term();
         if (leading != 0 && leading != term) {
             term = leading;
             listeningNanos = clockNanos.getAsLong();
             heardNanosByName.clear();
             commit(rules().migrate());
-            updateCharter();
+            updatePolicy();
         }
         return leading != 0;
     }
@@ -168,9 +168,9 @@ final class Desk {
         }
         Roster lost = Roster.EMPTY.with(RosterChange.parseFrom(copy));
         if (replica.roster().isShortOf(lost.extent())) {
-            recordLoss(lost.charter());
-            network.learnTrust(lost.charter().getTrust());
-            updateCharter();
+            recordLoss(lost.policy());
+            network.learnTrust(lost.policy().getTrust());
+            updatePolicy();
             commit(rules().restore(lost));
         }
     }
@@ -188,7 +188,7 @@ final class Desk {
             return true;
         }
         Certificates trusted = network.certificates().orElseThrow();
-        Charter lost = question.getLostCharter();
+        ClusterPolicy lost = question.getLostPolicy();
         if (authorities().anyMatch(authority -> Signing.isSealedBy(lost, authority))) {
             commit(rules().restore(lost));
         }
@@ -205,8 +205,8 @@ final class Desk {
     }
 
     /** The cluster that follows a trial has lost nothing, even if it keeps the authority. */
-    private void recordLoss(Charter lost) {
-        boolean followsTrial = lost.getLone() && !replica.roster().charter().getLone();
+    private void recordLoss(ClusterPolicy lost) {
+        boolean followsTrial = lost.getLone() && !replica.roster().policy().getLone();
         if (lossTerm != term && !followsTrial) {
             replica.recordLoss(term);
             lossTerm = term;
@@ -301,20 +301,20 @@ final class Desk {
         return clockNanos.getAsLong() - MISSED_QUESTIONS_MIN * period().toNanos();
     }
 
-    private void updateCharter() throws IOException {
-        Charter.Builder charter = replica.roster().charter().toBuilder().clearAuthorities();
-        network.findTrustBeyond(charter.getTrust()).ifPresent(charter::setTrust);
+    private void updatePolicy() throws IOException {
+        ClusterPolicy.Builder policy = replica.roster().policy().toBuilder().clearAuthorities();
+        network.findTrustBeyond(policy.getTrust()).ifPresent(policy::setTrust);
         if (signing.isPresent()) {
-            charter.setAuthorities(network.certificates().orElseThrow().authoritiesPem())
+            policy.setAuthorities(network.certificates().orElseThrow().authoritiesPem())
                     .setLone(signing.get().isLone())
                     .setNicBytesPerSecond(signing.get().settings().nic().bytesPerSecond())
                     .setUplinkBytesPerSecond(signing.get().settings().uplink().bytesPerSecond());
         }
-        commit(rules().change(List.of(), sealed(charter.build())));
+        commit(rules().change(List.of(), sealed(policy.build())));
     }
 
-    private Charter sealed(Charter charter) {
-        return signing.map(present -> present.seal(charter)).orElse(charter);
+    private ClusterPolicy sealed(ClusterPolicy policy) {
+        return signing.map(present -> present.seal(policy)).orElse(policy);
     }
 
     private void retireAfter(Duration silence) {
@@ -345,19 +345,19 @@ final class Desk {
         if (change.getSerializedSize() > CHANGE_MAX_BYTES && change.getMembersCount() > 1) {
             List<Member> members = change.getMembersList();
             int half = members.size() / 2;
-            commit(rules().change(members.subList(0, half), replica.roster().charter()));
-            // The charter comes last, since a leader that has it no longer looks for those whom it would have refused.
+            commit(rules().change(members.subList(0, half), replica.roster().policy()));
+            // The policy comes last, since a leader that has it no longer looks for those whom it would have refused.
             commit(rules().change(
                             members.subList(half, members.size()),
-                            change.hasCharter()
-                                    ? change.getCharter()
-                                    : replica.roster().charter()));
+                            change.hasPolicy()
+                                    ? change.getPolicy()
+                                    : replica.roster().policy()));
         } else if (change.getVersion() != replica.roster().version()) {
             replica.commit(
                     term,
-                    change.hasCharter()
+                    change.hasPolicy()
                             ? change.toBuilder()
-                                    .setCharter(sealed(change.getCharter()))
+                                    .setPolicy(sealed(change.getPolicy()))
                                     .build()
                             : change);
             change.getMembersList()
