@@ -129,7 +129,7 @@ public final class PageCache {
 
     /** @param diskBytes negative if some of the load found no room */
     static Outcome outcomeOf(long diskBytes, long sizeBytes) {
-        return diskBytes < 0 ? Outcome.FAILED : 2 * diskBytes >= sizeBytes ? Outcome.FROM_DISK : Outcome.WAS_CACHED;
+        return Outcome.of(diskBytes, sizeBytes);
     }
 
     /** Queues what is absent of a range for an agent. Returns how much that was, or -1 if some found no room. */
