@@ -40,15 +40,25 @@ The rule was chosen on that one trace. The weights of large fetches and the Name
 
 ## What it gains
 
-`weak-uplink` and seed 61, on seven virtual machines whose [own tunnels slow the night](what-writes-wait-for.md#tables). Other tenants took 13 to 16% of the processor time. `healthy` took 190 and 192 s there. Every answer was right.
+On one idle machine, `weak-uplink` and seed 61 took **143 s with paths and 204 s with none**, in one run each. That was the first version, and 47% of the bytes were steered. `healthy` takes about 135 s there.
 
-| Paths | Makespan | Mean job | Steered | MB up the weak link |
-|---|---|---|---|---|
-| None | 221 | 51.4 | 0% | |
-| Of large fetches, as before | 218, 223 | 52.7, 53.4 | 1% | 1,356, 1,694 |
-| The first version | 210 | 50.2 | 81% | 548 |
-| **As built** | 201 | 48.3 | 50% | 582 |
-| Routes that leave the weak link out from the start, as an oracle | 193 | 45.8 | | 0 |
+The rest ran on seven virtual machines, whose [own tunnels slow the night](what-writes-wait-for.md#tables), so that `healthy` took 190 and 192 s. Every answer was right.
+Runs there differ by as much as other tenants take of the processors, so only the larger gaps count.
 
-Of the bytes to and from that rack, three quarters were steered. The rest are each connection's first 50 ms, and those of agents whose lease had lapsed, which one disturbed machine's did 177 times.
-An agent took 44 s of processor time, against 41 to 43.
+| Paths | The NameNode chooses replicas | Makespan | Mean job | Steered | MB up the weak link | Taken by others |
+|---|---|---|---|---|---|---|
+| None | No | 247 | 60.9 | 0% | | 19% |
+| None | Yes | 221 | 51.4 | 0% | | 16% |
+| Of large fetches, as before | Yes | 218, 223 | 52.7, 53.4 | 1% | 1,356, 1,694 | 15% |
+| The first version | Yes | 210 | 50.2 | 81% | 548 | 13% |
+| **As built** | Yes | 201 | 48.3 | 50% | 582 | 12% |
+| As built | No | 188 | 44.7 | 60% | | 11% |
+| As built, and [sprayed](spraying.md) | Yes | 234 | 51.2 | 78% | 467 | 17% |
+| Routes that leave the weak link out, as an oracle | Yes | 193 | 45.8 | | 0 | 13% |
+
+- **The choice of replicas has shown no gain beyond that noise.** It cannot avoid one uplink of four, only a whole rack.
+- As built, three quarters of the weak link's rack's bytes were steered. The rest are each connection's first 50 ms, and those of agents whose lease had lapsed, which one disturbed machine's did 177 times.
+- An agent took 40 and 44 s of processor time, against 40 to 43.
+- On other such machines `bad-night` took 266 s, after 306 and 302, with 62% steered. That build had two other changes.
+
+With healthy uplinks none of this acts, and [little is to be had](what-writes-wait-for.md#tables). The choice of replicas was not raced by itself there.

@@ -25,10 +25,13 @@ So it is not the disks. Nor is it the uplinks, which were 20% used, and over 85%
 That stage takes 24 to 29 s on one machine. Between these machines a packet to another rack passes up to four tunnels, each with a round trip of about 2 ms when idle. We infer that those set the pace,
 so **the shares that had raised the question belong to the benchmark on separate machines.**
 
+On one idle machine, uplinks six times as fast gave 129 s in one run, where the night usually takes 135. So no choice of paths can gain more than about 6 s while they are healthy.
+[Spraying](spraying.md) goes after that, and [a weak uplink](around-weak-uplinks.md) is another matter.
+
 ## Indexes
 
 Map tasks were found asleep in `close`, under `filemap_flush`. When the shuffle service may delete shuffles, as by default in Spark 4, Spark first creates an index to set its permissions, and then opens it with `O_TRUNC`.
-Ext4 takes a truncation to nothing for a program replacing a file (`auto_da_alloc`), and writes the file as it is closed. The same goes for the file of checksums. The data is opened for appending, and escapes.
+Ext4 takes a truncation to zero length for a program replacing a file (`auto_da_alloc`), and writes the file as it is closed. The same goes for the file of checksums. The data is opened for appending, and escapes.
 
 The hook now opens both for appending, if they are empty and its agent is steering. Spark syncs none of the three, so a loss of power could already leave an output unreadable, and the map is then run again.
 
