@@ -11,7 +11,7 @@ Two of the six new tests failed: [`install` misread settings](bugs/install-misre
 | | Tables | `TwinsIT.faultsThatNeedNoRoot` |
 | An agent's death or pause fails a job | Hooks | `HookFaultsIT.aFewFaultsFailNoFetch`, `PromptnessIT.everythingGoesUnmarkedWithin200MsOfTheAgentsEnd` |
 | | Tables | `DataNodeIT.aReadEndsThoughItsAgentNeverReleasesOrFallsSilentOrDies` |
-| A hold reaches a framework's timeout | Hooks | `BadAgentsIT.oneThatNeverReleasesTripsNeitherSidesTimeout` |
+| A hold reaches a framework's timeout | Hooks | `BadAgentsIT.anAgentThatNeverReleasesTripsNeitherSidesTimeout` |
 | | Tables | `DataNodeIT.theHoldsOfOneReadComeToUnderFourSeconds` |
 | A hung disk stops other work | Hooks | `MissingFilesIT.anIndexOnAHungDiskDelaysNoOtherFetchAndCostsNoneItsRetry` |
 | | Tables | `DataNodeTest.theFirstReadOfADirectoryWaitsForTheLookButNotForADiskThatHangs` |

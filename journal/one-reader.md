@@ -189,7 +189,7 @@ Random nights 3001 to 3400 pass with and without them.
 ### Quiet connections
 
 `reader` does not serve a quiet connection out of turn, and 10 of the 12 cases of `QuietConnectionsTest` fail with it. That test checks a mechanism of the gate's which is older than the hook's [signs of life](hook.md#keeping-a-held-job-alive).
-[The promise](../docs/guarantees.md#holds) is that no hold reaches a job's timeout, and the hook keeps it under either core. `BadAgentsIT.oneThatNeverReleasesTripsNeitherSidesTimeout` holds Spark's fetches for 7 s under a timeout of 3 s.
+[The promise](../docs/guarantees.md#holds) is that no hold reaches a job's timeout, and the hook keeps it under either core. `BadAgentsIT.anAgentThatNeverReleasesTripsNeitherSidesTimeout` holds Spark's fetches for 7 s under a timeout of 3 s.
 `PromptnessIT` and `HeldReducersIT` do the like for Hadoop. What is lost is time: beside a more urgent job, a small block can wait about 45 s, where the gate brings it in 6.
 
 [The simplest rule](../experiments/quiet-connections-out-of-turn/README.md) reads the shortest block of a connection that has been quiet for 4 s, in up to a fifth of the disk's time. It still failed two cases, and was left out for its cost:

@@ -12,4 +12,4 @@ It does not wait for room, and nor does GNU `cat`. Java tells how much of such a
 
 **Cost.** A command also prints that message if the reader of a non-blocking pipe has gone.
 
-**Test.** `ClosedPipeTest.oneWhoseReaderIsOnlySlowSaysThatItsOutputWasCut`.
+**Test.** `ClosedPipeTest.aCommandWhoseReaderIsOnlySlowSaysThatItsOutputWasCut`.

@@ -11,4 +11,4 @@
 **Cost.** One full listing every five minutes, which was not timed. Until the clock has caught up, there is another for each reading that finds a job gone,
 and a job that ran between two readings can be stored five minutes late.
 
-**Test.** `FollowingSourcesTest.aRunningJobsEndIsFoundAtOnceThoughYarnsClockHasGoneBack` and `oneThatWasNeverSeenRunningIsFoundWithinFiveMinutes`.
+**Test.** `FollowingSourcesTest.aRunningJobsEndIsFoundAtOnceThoughYarnsClockHasGoneBack` and `aJobThatWasNeverSeenRunningIsFoundWithinFiveMinutes`.

@@ -20,7 +20,7 @@ class ClosedPipeTest {
     }
 
     @Test
-    void oneWhoseReaderIsOnlySlowSaysThatItsOutputWasCut() throws Exception {
+    void aCommandWhoseReaderIsOnlySlowSaysThatItsOutputWasCut() throws Exception {
         // This leaves the pipe non-blocking, and full.
         Process process = startAfter("dd if=/dev/zero bs=4096 oflag=nonblock 2>/dev/null");
 

@@ -27,7 +27,7 @@ class BadAgentsIT extends OnHost {
 
     @ParameterizedTest
     @EnumSource
-    void oneThatNeverReleasesTripsNeitherSidesTimeout(Line line) throws Exception {
+    void anAgentThatNeverReleasesTripsNeitherSidesTimeout(Line line) throws Exception {
         Shuffle shuffle = host.start(line, Map.of("spark.shuffle.io.connectionTimeout", "3s"))
                 .shuffle(0, 5, 1, 1000);
         MockAgent agent = host.agent(Duration.ofMillis(500), Duration.ofSeconds(7));
@@ -63,7 +63,7 @@ class BadAgentsIT extends OnHost {
     }
 
     @Test
-    void oneThatInsistsOnANewerVersionIsLeft() throws Exception {
+    void anAgentThatInsistsOnANewerVersionIsLeft() throws Exception {
         Shuffle shuffle = host.start(Line.SPARK_3).shuffle(0, 5, 1, 1000);
 
         try (RawAgent agent = new RawAgent(host.hookDirectory())) {
@@ -91,7 +91,7 @@ class BadAgentsIT extends OnHost {
     }
 
     @Test
-    void oneThatStopsReadingIsDroppedAndThenToldEverything() throws Exception {
+    void anAgentThatStopsReadingIsDroppedAndThenToldEverything() throws Exception {
         Shuffle shuffle = host.start(Line.SPARK_3).shuffle(0, 1000, 1, 100);
         MockAgent agent = host.agent();
         Reducer reducer = host.reducer();

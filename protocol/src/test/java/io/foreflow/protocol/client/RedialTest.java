@@ -87,7 +87,7 @@ class RedialTest implements ControllerLinks {
     }
 
     @Test
-    void oneThatRefusesIsNotDialledWithoutPause() throws Exception {
+    void aControllerThatRefusesIsNotDialledWithoutPause() throws Exception {
         try (Socket notListening = new Socket()) {
             notListening.bind(Address.loopback(0).resolve());
             dial(notListening.getLocalPort());

@@ -39,7 +39,7 @@ class WideShufflesTest {
     }
 
     @Test
-    void oneThatFindsAllInUseIsNamedAndLeavesRoomForASmallOne() {
+    void aShuffleThatFindsAllRoomInUseIsNamedAndLeavesRoomForASmallOne() {
         List<MapOutput> first = write(0);
         hitsOfLastReducer(first);
         host.request(new Fetch(new Block(first.get(0), 0, 1), 1));

@@ -190,7 +190,7 @@ class FollowingSourcesTest {
     }
 
     @Test
-    void oneThatWasNeverSeenRunningIsFoundWithinFiveMinutes() throws IOException {
+    void aJobThatWasNeverSeenRunningIsFoundWithinFiveMinutes() throws IOException {
         HttpServer yarn = yarnWithOneJob(new AtomicLong(2000));
         try {
             JobSource source = Sources.at(urlOf(yarn));

@@ -130,7 +130,7 @@ class RejoiningTest {
     }
 
     @Test
-    void oneOfThreeWaitsForADeadPeer() {
+    void oneOfThreeReplicasWaitsForADeadPeer() {
         start(3);
         followers.get(0).kill(true);
 
@@ -141,7 +141,7 @@ class RejoiningTest {
     }
 
     @Test
-    void oneOfFiveRejoinsWithoutADeadPeerUnlessItsDiskIsEmpty() {
+    void oneOfFiveReplicasRejoinsWithoutADeadPeerUnlessItsDiskIsEmpty() {
         start(5);
         followers.get(0).kill(true);
 

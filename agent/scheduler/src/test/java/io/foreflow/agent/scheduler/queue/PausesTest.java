@@ -113,7 +113,7 @@ class PausesTest implements Pauses.Watch {
     }
 
     @Test
-    void oneThatOnlySeeksGetsATenth() {
+    void anotherReaderThatOnlySeeksGetsATenthOfTheDisk() {
         readForEver(4000, SECOND / 100);
         pass(20);
 

@@ -55,7 +55,7 @@ class DeviceTest {
     }
 
     @Test
-    void oneWithNoCountersMayAlwaysHaveOne() {
+    void aDeviceWithNoCountersMayAlwaysHaveAReadInFlight() {
         assertThat(Device.UNKNOWN.mayBeReading()).isTrue();
     }
 

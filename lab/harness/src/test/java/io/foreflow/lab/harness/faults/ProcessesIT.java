@@ -25,7 +25,7 @@ class ProcessesIT {
     private final Processes processes = new Processes();
 
     @Test
-    void oneThatEndsDuringItsFaultStaysDownUntilThatIsOver() throws Exception {
+    void aProcessThatEndsDuringItsFaultStaysDownUntilThatIsOver() throws Exception {
         Runnable undo = processes.endanger(children, FULL);
         endWith(FULL);
 
@@ -36,7 +36,7 @@ class ProcessesIT {
     }
 
     @Test
-    void oneThatEndsAfterItsFaultIsStartedAgainButOnlyOnce() throws Exception {
+    void aProcessThatEndsAfterItsFaultIsStartedAgainButOnlyOnce() throws Exception {
         processes.endanger(children, FULL).run();
         endWith(FULL);
 
