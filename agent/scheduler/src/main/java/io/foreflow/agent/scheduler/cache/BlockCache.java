@@ -95,9 +95,9 @@ public final class BlockCache {
                 : Math.min(memoryBytes, (long) ((double) heldBytes / heldBlocks * HELD_BLOCKS_MAX));
     }
 
-    /** Whether all that is being read ahead fits twice over. */
+    /** Whether the shuffles that are being read fit twice over. The agent's share does not limit pages that it need not read. */
     private boolean hasRoomToSpare() {
-        return 2 * inventory.liveBytes() <= capacityBytes();
+        return 2 * inventory.liveBytes() <= actions.hostMemoryBytes();
     }
 
     /** Whether there is room for everything, and no load has lately found anything missing. */

@@ -15,7 +15,13 @@ import org.junit.jupiter.api.Test;
 
 /** A host with a page cache, whose loads have all found their pages there. */
 class AllCachedTest {
-    private final CacheHost host = new CacheHost();
+    private long othersMemoryBytes;
+    private final CacheHost host = new CacheHost() {
+        @Override
+        public long hostMemoryBytes() {
+            return memoryBytes + othersMemoryBytes;
+        }
+    };
     private final List<MapOutput> files;
 
     AllCachedTest() {
@@ -98,6 +104,13 @@ class AllCachedTest {
         host.idle(1);
         letPass(files, 0);
         assertThat(letPass(files, 1)).isFalse();
+    }
+
+    @Test
+    void blocksPassIfTheShufflesFitInTheHostsMemoryThoughNotInTheAgentsShare() {
+        host.memoryBytes = 300 * MB;
+        othersMemoryBytes = 300 * MB;
+        assertThat(letPass(files, 0)).isTrue();
     }
 
     @Test
