@@ -7,7 +7,7 @@ A crash must lose one host's page cache and no other's, so a master and six work
 
 **Decision.** Foreflow does nothing about a silent host. Giving one up sooner gained no more than runs differ by, and cannot be made harmless.
 
-Each figure is one run of seed 61 on one set of virtual machines, of whose processor time other tenants took 6 to 10%. Every answer was right, and no run had a fault. Times are in seconds.
+Each figure is one run of seed 61 on one set of virtual machines, of whose processor time other tenants took 2 to 10%. Every answer was right. Times are in seconds.
 
 ## Where the time goes
 
@@ -64,7 +64,19 @@ An executor cannot tell whether its stage has other tasks to start. That case wa
 | Keeping Spark from recomputing | Recomputing was a ninth of what the waits cost |
 | Holding the balancer back | The disks were half idle, so yielding would only delay its bytes. Stopping it would leave a cluster that is always busy unbalanced |
 
+## The slowest requests
+
+[The manual](../docs/performance/faults.md#at-a-nights-peak) has nights with a crash at 30 s, and with every agent killed then.
+
+- **After a crash, fetches are quicker under Foreflow.** Of those that began in the next minute and succeeded, the slowest 1% took over 2.4 s, against 7.5.
+- **Its tiny jobs took 7.4 s against 5.4, because of one job.** That one had taken 7.2 s under Spark alone, and ended a second before the crash. Under Foreflow it was still fetching, waited 23 s for the silent host, and took 33.
+  The other eleven took 5.0 s on average, against 5.3. A tiny job of the first `bad-night` was caught in the same way.
+- **With every agent killed, the first pair had Foreflow 9% slower,** and the next two 5 and 13% quicker. Each time the side that lost had also lost more processor time to other tenants. No task failed.
+  The first Foreflow run had the fault `an agent had no hook`, since the benchmark then started the agents again as the night ended, and asked them too soon.
+
+Nothing was found that is worse with Foreflow by more than runs differ. The crash has only one pair.
+
 ## What is in the way of twice as soon
 
 Half of Spark's 357 s is 179, and with only the slow disk Foreflow takes 191 on these machines. To that the crash must add 12 s until the driver knows, and 10 s for a sixth of the hardware that is away for a minute.
-So about 210 s, or 1.7 times, is the bound until the night with no crash is shorter, even if the balancer and the uplink cost nothing. It has 1.35.
+So about 210 s, or 1.7 times, is our estimate of the bound until the night with no crash is shorter, even if the balancer and the uplink cost nothing. It has 1.35.

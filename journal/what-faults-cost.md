@@ -27,7 +27,23 @@ The same rig is needed once more for the release's code, since the manual's figu
 
 ## The answers
 
-[The manual](../docs/performance/faults.md) has the runs.
+These are runs of [the warehouse night](warehouse-night.md) at commit 2a422b4a, on six workers of 4 cores whose disks were capped at 150 operations and 120 MiB a second.
+[The fault](../lab/real-kernel/README.md#races) came after 30 s, when the most shuffle data is live. The first four rows took turns, only twice. Every answer was right, and no job failed.
+
+    benchmark.py --master m --workers w1,w2,w3,w4,w5,w6 --disk DIR --disk-mb-s 126 --another-user \
+        night-12-worker-lost/direct,foreflow night-12/direct,hooks \
+        night-12-foreflow-lost/foreflow-2048+dfs.datanode.drop.cache.behind.reads=true+dfs.datanode.drop.cache.behind.writes=true
+
+| Fault | Who | Makespan, s | Mean job, s | The slowest 1% of fetches take over, s | The slowest, s | Failed tasks |
+|---|---|---|---|---|---|---|
+| A worker is lost | Tuned Spark | 253, 246 | 60.5, 57.8 | 6.7, 6.5 | 41, 31 | 44, 44 |
+| | Foreflow | **184, 191** | 45.3, 47.8 | 1.4, 2.6 | 7.3, 7.7 | 26, 32 |
+| None | Tuned Spark | 236, 229 | 53.0, 50.5 | 6.2, 6.8 | 34, 28 | 0 |
+| Every agent and the controller are killed | Foreflow | 180, 233 | 44.5, 50.5 | 4.9, 5.9 | 22, 23 | 0 |
+| They are dead from the start | Foreflow's hooks | 203 | 43.7 | 6.8 | 37 | 0 |
+| None | Foreflow | 154, 164 | 39.4, 40.0 | 1.6, 2.8 | 5.1, 11 | 0 |
+
+The last two rows are of slightly earlier commits, and ran before one of the machines was replaced. A fetch is timed in its reducer, and those that failed with the lost worker are left out.
 
 1. **No.** Foreflow took 184 and 191 s, against 253 and 246. The loss cost it about 29 s and plain Spark about 17, probably because plain Spark has idle cores to make up for it. Neither side's slowest 1% moved.
 2. **No.** It took 180, 233 and 203 s, against 236 and 229. Those three differ far more than the hook could explain, so they show only that it does no large harm.
