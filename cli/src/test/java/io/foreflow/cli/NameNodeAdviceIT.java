@@ -78,7 +78,8 @@ class NameNodeAdviceIT {
         Child deposed = cluster.leader();
         Child.signal("STOP", deposed.family());
         cluster.run(cluster.worker, "mode", "observe");
-        SOON.until(this::isAdvisedWithoutDataNode);
+        // A new leader's table starts empty, and may still get a row that the worker sent before its mode changed.
+        SOON.during(Duration.ofSeconds(3)).until(this::isAdvisedWithoutDataNode);
         Child.signal("CONT", deposed.family());
 
         for (long endNanos = System.nanoTime() + 3_000_000_000L; System.nanoTime() - endNanos < 0; Thread.sleep(2)) {
