@@ -47,6 +47,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The stall on a slow disk](stall-on-a-slow-disk.md) | Activate a load's pages piece by piece | Evicted pages had been read again 64 kB at a time, so fetches waited for a minute |
 | [What writes wait for](what-writes-wait-for.md) | Keep ext4 from flushing each index as it is closed | 10 s less of a host's 114 s of seeking. Table writes do not wait for disks |
 | [What a crash costs a night](what-a-crash-costs.md) | Give no silent host up sooner than Spark does | `bad-night` took 266 s against 357, in one run each on separate machines |
+| [What scans wait for](what-scans-wait-for.md) | Let a task wait for each cold block fewer times | Map tasks are 4 to 8% shorter, and the night is not. Six other designs lost |
+| [An agent that wakes to cold caches](waking-cold.md) | Wake less often, and see when a host is fully cached | A fifth less processor time. A cached job is still 13% slower |
 
 ## Order and paths
 
@@ -68,6 +70,9 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Marks that end by themselves](expiring-marks.md) | Have Linux clear a mark that is not renewed | A paused or dead server's marks end within 200 ms |
 | [A night is a set of jobs](a-night-is-a-set-of-jobs.md) | Forecast the jobs that recur, in their sources' states, by replaying earlier nights | It holds 94% of made-up nights' ends, against 93%, and guesses no renamed job. One number for each job lost the order's gain |
 | [Steering every connection around a weak uplink](around-weak-uplinks.md) | Let Linux mark HDFS's and small fetches' connections | A night with a weak uplink took 201 s and not about 220 |
+| [Spraying packets over the spines](spraying.md) | Not kept | It won once where uplinks bind, and lost under faults |
+| [The critical chain first](chain-first.md) | Build no order of applications | An oracle at cores and disks gained nothing on the night, and 5% in one deep night. The chain alone needs 102 s |
+| [What binds `sim-240`](what-binds-sim-240.md) | Change nothing | One disk has 389 s of work, and idles mostly before that is known. Hindsight gained 7 s of 472 |
 
 ## Seeing fetches coming
 
