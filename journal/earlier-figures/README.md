@@ -28,6 +28,7 @@ These pages were in the manual of 0.3.1. All precede [the present host scheduler
 
 | Page | What it measured |
 |---|---|
+| [The flat night](0.3/flat-night.md) | A night on hosts of one disk |
 | [Single jobs](0.3/real-kernel.md), [Hadoop](0.3/hadoop.md), [no jar](0.3/no-jar.md) | Shuffles and queries on real kernels |
 | [Spark](0.3/spark.md), [replay](0.3/replay.md), [steering](0.3/steering.md) | The demos, prediction, TPC-H, and paths on Linux routers |
 | [Makespan](0.3/makespan.md), [read-ahead](0.3/read-ahead.md), [parts](0.3/parts.md), [job rules](0.3/job-rules.md), [traces](0.3/traces.md) | Simulated nights |
