@@ -48,7 +48,7 @@ Runs there differ by as much as other tenants take of the processors, so only th
 | Paths | The NameNode chooses replicas | Makespan | Mean job | Steered | MB up the weak link | Taken by others |
 |---|---|---|---|---|---|---|
 | None | No | 247 | 60.9 | 0% | | 19% |
-| None | Yes | 221 | 51.4 | 0% | | 16% |
+| None | Yes | 221, 223 | 51.4, 52.0 | 0% | | 16%, 13% |
 | Of large fetches, as before | Yes | 218, 223 | 52.7, 53.4 | 1% | 1,356, 1,694 | 15% |
 | The first version | Yes | 210 | 50.2 | 81% | 548 | 13% |
 | **As built** | Yes | 201 | 48.3 | 50% | 582 | 12% |
@@ -58,7 +58,7 @@ Runs there differ by as much as other tenants take of the processors, so only th
 
 - **The choice of replicas has shown no gain beyond that noise.** It cannot avoid one uplink of four, only a whole rack.
 - As built, three quarters of the weak link's rack's bytes were steered. The rest are each connection's first 50 ms, and those of agents whose lease had lapsed, which one disturbed machine's did 177 times.
-- An agent took 40 and 44 s of processor time, against 40 to 43.
+- An agent took 40 and 44 s of processor time, against 36 to 43.
 - On other such machines `bad-night` took 266 s, after 306 and 302, with 62% steered. That build had two other changes.
 
 With healthy uplinks none of this acts, and [little is to be had](what-writes-wait-for.md#tables). The choice of replicas was not raced by itself there.

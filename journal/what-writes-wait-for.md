@@ -26,7 +26,7 @@ That stage takes 24 to 29 s on one machine. Between these machines a packet to a
 so **the shares that had raised the question belong to the benchmark on separate machines.**
 
 On one idle machine, uplinks six times as fast gave 129 s in one run, where the night usually takes 135. So no choice of paths can gain more than about 6 s while they are healthy.
-[Spraying](spraying.md) goes after that, and [a weak uplink](around-weak-uplinks.md) is another matter.
+[Spraying](spraying.md) went after that, and [a weak uplink](around-weak-uplinks.md) is another matter.
 
 ## Indexes
 

@@ -22,8 +22,7 @@ import java.util.function.BooleanSupplier;
  * blocks, which have no transfer of their own, and one weak link that gets its hashed share of those sets a night's length.
  *
  * <p>It finds the connections by listing the host's sockets, and Linux writes their marks, so it needs nothing of a hook. While no
- * uplink is weak it does nothing, unless it is to spray the other connections' packets over all spines.
- * The event loop owns it. journal/around-weak-uplinks.md has what it gains.
+ * uplink is weak it does nothing. The event loop owns it. journal/around-weak-uplinks.md has what it gains.
  */
 public final class Detours {
     /** A connection is hashed until it is found, which is soon against the time that a block takes on a weak link. */
@@ -50,7 +49,6 @@ public final class Detours {
 
     private final Paths paths;
     private final int dataNodePort;
-    private final boolean sprays;
     private final BooleanSupplier isActive;
     private final Timers timers;
     private final Sockets sockets;
@@ -60,21 +58,19 @@ public final class Detours {
     private List<WeakUplink> weakUplinks = List.of();
     private boolean isLooking;
 
-    public Detours(Paths paths, int dataNodePort, boolean sprays, BooleanSupplier isActive, Timers timers) {
-        this(paths, dataNodePort, sprays, isActive, timers, new HostSockets(paths), Chores.thread("detours"));
+    public Detours(Paths paths, int dataNodePort, BooleanSupplier isActive, Timers timers) {
+        this(paths, dataNodePort, isActive, timers, new HostSockets(paths), Chores.thread("detours"));
     }
 
     Detours(
             Paths paths,
             int dataNodePort,
-            boolean sprays,
             BooleanSupplier isActive,
             Timers timers,
             Sockets sockets,
             Executor listingThread) {
         this.paths = paths;
         this.dataNodePort = dataNodePort;
-        this.sprays = sprays;
         this.isActive = isActive;
         this.timers = timers;
         this.sockets = sockets;
@@ -91,7 +87,7 @@ public final class Detours {
 
     private void look() {
         detours.values().removeIf(Detour::endIfUnseen);
-        isLooking = sprays || !weakUplinks.isEmpty() || !detours.isEmpty();
+        isLooking = !weakUplinks.isEmpty() || !detours.isEmpty();
         if (isWanted()) {
             listingThread.execute(this::list);
         } else if (isLooking) {
@@ -100,7 +96,7 @@ public final class Detours {
     }
 
     private boolean isWanted() {
-        return (sprays || !weakUplinks.isEmpty()) && paths.areMarkedByLinux() && isActive.getAsBoolean();
+        return !weakUplinks.isEmpty() && paths.areMarkedByLinux() && isActive.getAsBoolean();
     }
 
     private void list() {
@@ -125,8 +121,7 @@ public final class Detours {
         paths.marksTo(peer).ifPresent(marks -> {
             int rack = paths.rackOf(peer);
             int label = Labels.aroundWeakUplinks(weakUplinks, paths.spines(), paths.ownRack(), rack, nameOf(ends));
-            boolean isSteered = label != Steering.HASHED || (sprays && rack != paths.ownRack());
-            if (isSteered && (detours.size() < CONNECTIONS_MAX || detours.containsKey(ends))) {
+            if (label != Steering.HASHED && (detours.size() < CONNECTIONS_MAX || detours.containsKey(ends))) {
                 detours.computeIfAbsent(ends, absent -> new Detour(ends, marks, rack))
                         .steer(label);
             }
@@ -158,11 +153,7 @@ public final class Detours {
 
         void steer(int label) {
             seenNanos = timers.nanoTime();
-            if (label == Steering.HASHED) {
-                mark.spray(seenNanos);
-            } else {
-                mark.steer(new Steering(Steering.Basis.STANDING_PLAN, label, 0), seenNanos);
-            }
+            mark.steer(new Steering(Steering.Basis.STANDING_PLAN, label, 0), seenNanos);
         }
 
         boolean endIfUnseen() {

@@ -42,9 +42,6 @@ public final class SocketMarks implements MeterBinder {
     /** After this an open connection is no longer looked at, until its next fetch. */
     private static final long IDLE_NANOS = 1_000_000_000;
 
-    /** With the number of spines added, it has the host's rules give each packet the next spine's mark. */
-    private static final int SPRAYED = 100;
-
     /** What is needed of a TCP socket. */
     public interface Socket {
         void setDscp(int dscp);
@@ -182,17 +179,8 @@ public final class SocketMarks implements MeterBinder {
             int linkClass = codes.classOf(steering.priority());
             boolean placed = steering.label() != Steering.HASHED && steering.label() <= codes.spines();
             spine = placed ? steering.label() - 1 : spine;
-            want(placed || linkClass > 0 ? codes.of(spine, linkClass) : CodePoints.UNMARKED, nowNanos);
-        }
-
-        /** Only for a socket whose marks Linux writes. */
-        public void spray(long nowNanos) {
-            want(SPRAYED + codes.spines(), nowNanos);
-        }
-
-        private void want(int dscp, long nowNanos) {
             markWantedNanos = wanted == CodePoints.UNMARKED ? markWantedNanos : nowNanos;
-            wanted = on ? dscp : CodePoints.UNMARKED;
+            wanted = on && (placed || linkClass > 0) ? codes.of(spine, linkClass) : CodePoints.UNMARKED;
             steeredNanos = nowNanos;
             if (wanted == present || !isLeased(nowNanos)) {
                 return;

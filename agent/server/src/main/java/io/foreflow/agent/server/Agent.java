@@ -186,7 +186,6 @@ final class Agent {
         this.detours = new Detours(
                 paths,
                 config.findDataNodePort(),
-                config.spray(),
                 () -> session.isActive() && session.trial().isAll(),
                 timers);
         this.tables =

@@ -54,15 +54,6 @@ public record AgentConfig(
                 byDefault = "[tasks, volumes, reads, hosts]")
         List<Steered> steer,
 
-        // It shortens a night whose uplinks are busy with few connections. It is off because it reorders packets, has
-        // been tried only with
-        // CUBIC on Linux routers, and takes about 5% of a core. Turn it on where one connection can fill an uplink. See
-        // journal/spraying.md.
-        @Setting(
-                value = "Whether each connection to another rack [takes all spines in turn](steering.md#spraying).",
-                byDefault = "false")
-        boolean spray,
-
         @Setting(
                 "A directory for the key of a host that joins, the admin token, the mode that an operator last set, a copy of the topology, who is shut out, and what was measured of shuffles.")
         Optional<Path> state,
@@ -133,7 +124,6 @@ public record AgentConfig(
                 serviceLog,
                 mode,
                 steer,
-                spray,
                 state,
                 scheduler,
                 controllers,

@@ -53,20 +53,18 @@ RULES
 
 # Linux itself marks a connection that the agent steers around a weak uplink, unless its socket has a DSCP of its own.
 # Such a datagram has the milliseconds, the mark, the connection's two ports and its peer's address. A time of 0 ends the mark.
-# A mark of 100 + N stands for the first N marks in turn, packet by packet.
 # These rules are loaded second, so an nftables that is too old for them still has those above.
-sprays=$(seq 101 120)
 detours() {
     ip=$1 port=$2 address_offset=$3 address_bits=$4
     # Raw bytes, since nftables will not put a datagram's into a set of addresses and ports. No rule names the protocol before
     # them, or `nft list ruleset` would print them as an address, and could not load its own listing.
     connection="@th,0,32 . @nh,$address_offset,$address_bits" named="@th,96,32 . @th,128,$address_bits"
-    for set in "$ip" $(for mark in $marks $sprays; do echo "${ip}_$mark"; done); do
+    for set in "$ip" $(for mark in $marks; do echo "${ip}_$mark"; done); do
         echo "set detours_$set { typeof $connection; flags dynamic, timeout; size 65535; }"
     done
     cat <<CHAINS
     chain end_$ip {
-$(for mark in $marks $sprays; do
+$(for mark in $marks; do
     echo "delete @detours_${ip}_$mark { $named }"
 done)
         delete @detours_$ip { $named }
@@ -74,22 +72,17 @@ done)
     }
     chain renew_$ip {
         @th,64,16 0 goto end_$ip
-$(for mark in $marks $sprays; do
+$(for mark in $marks; do
     echo "@th,80,16 $mark update @detours_${ip}_$mark { $named timeout 1s }"
 done)
 $(for millis in $(seq 160 -10 10); do
     echo "@th,64,16 $millis update @detours_$ip { $named timeout ${millis}ms } drop"
 done)
     }
-$(for mark in $marks; do
-    echo "chain set_${ip}_$mark { $ip dscp set $mark accept; }"
-done)
     chain mark_$ip {
         $connection != @detours_$ip accept
-$(count=0 turns=; for mark in $marks; do
-    turns="$turns $count: goto set_${ip}_$mark," count=$((count + 1))
-    echo "$connection @detours_${ip}_$mark goto set_${ip}_$mark"
-    echo "$connection @detours_${ip}_$((100 + count)) numgen inc mod $count vmap { $turns }"
+$(for mark in $marks; do
+    echo "$connection @detours_${ip}_$mark $ip dscp set $mark accept"
 done)
     }
     chain detour_$ip {

@@ -27,7 +27,6 @@ class DetoursTest implements Detours.Sockets {
     private static final int SHUFFLE_SERVICE = 7337;
     private static final int FIRST_SPINE = 1;
     private static final int SECOND_SPINE = 7;
-    private static final int BOTH_SPINES_IN_TURN = 102;
 
     private static final String OWN = "10.0.0.1";
     private static final String NEIGHBOUR = "10.0.0.2";
@@ -47,7 +46,7 @@ class DetoursTest implements Detours.Sockets {
 
     private final SocketMarks marks = new SocketMarks(new CodePoints(2, 1), this::leaseLeftNanos, now -> {});
     private final Paths paths = new Paths(0, () -> Optional.of(marks), this::leaseLeftNanos);
-    private Detours detours = detours(false);
+    private final Detours detours = new Detours(paths, DATA_NODE, () -> isActive, timers, this, Runnable::run);
     private final Ends pipeline = send(40_000, IN_RACK_1, DATA_NODE);
 
     DetoursTest() {
@@ -182,26 +181,6 @@ class DetoursTest implements Detours.Sockets {
         timers.passMillis(2100);
 
         assertThat(kernel).containsOnlyKeys(sending);
-    }
-
-    @Test
-    void connectionsToOtherRacksAreSprayedIfAskedUnlessAnUplinkOnTheirWayIsWeak() {
-        detours = detours(true);
-        Ends toSoundRack = send(40_001, IN_RACK_2, DATA_NODE);
-        send(40_002, NEIGHBOUR, DATA_NODE);
-        detours.follow(List.of());
-        timers.passMillis(3000);
-        assertThat(markOf(pipeline)).isEqualTo(BOTH_SPINES_IN_TURN);
-
-        weaken(1, 0);
-
-        assertThat(kernel).containsOnlyKeys(pipeline, toSoundRack);
-        assertThat(markOf(pipeline)).isEqualTo(SECOND_SPINE);
-        assertThat(markOf(toSoundRack)).isEqualTo(BOTH_SPINES_IN_TURN);
-    }
-
-    private Detours detours(boolean sprays) {
-        return new Detours(paths, DATA_NODE, sprays, () -> isActive, timers, this, Runnable::run);
     }
 
     private HookedSocket hookedConnectionAt(int port) {

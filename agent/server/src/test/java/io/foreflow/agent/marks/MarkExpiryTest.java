@@ -65,7 +65,6 @@ class MarkExpiryTest {
                         "marked: [7]",
                         "its neighbour: [0]",
                         "ended: [0]",
-                        "sprayed: [1, 7, 9]",
                         "moved: [57]",
                         "with a DSCP of its own: [46]",
                         "not renewed: [0]",
@@ -93,7 +92,7 @@ class MarkExpiryTest {
             ServerSocketChannel listener = ServerSocketChannel.open().bind(server);
             for (int i = 0; i < 2; i++) {
                 senders[i] = SocketChannel.open(family);
-                senders[i].setOption(StandardSocketOptions.TCP_NODELAY, true).connect(server);
+                senders[i].connect(server);
                 receivers[i] = listener.accept();
             }
             ends = new Ends((InetSocketAddress) senders[0].getLocalAddress(), server);
@@ -104,7 +103,7 @@ class MarkExpiryTest {
                     ip link set lo up; ip address add %s dev lo
                     nft 'add table inet seen; add set inet seen marks { type mark; flags dynamic; size 64; }'
                     nft 'add chain inet seen in { type filter hook input priority 0; }'
-                    for dscp in 0 1 7 9 15 46 57; do
+                    for dscp in 0 7 46 57; do
                         nft "add rule inet seen in tcp dport %d meta length > 500 %s dscp $dscp meta mark set $dscp add @marks { meta mark }"
                     done
                     """.formatted(args[0], PORT, args[1]));
@@ -126,8 +125,6 @@ class MarkExpiryTest {
             expiry.mark(ends, 0, 7);
             send(0);
             printArrivals("ended");
-            report("sprayed", 0, 103);
-            expiry.mark(ends, 0, 103);
             report("moved", 0, 57);
             senders[0].setOption(StandardSocketOptions.IP_TOS, 46 << 2);
             report("with a DSCP of its own", 0, 57);
@@ -145,9 +142,7 @@ class MarkExpiryTest {
                 shell("nft flush set inet seen marks");
                 beganNanos = System.nanoTime();
                 expiry.mark(ends, 160, dscp);
-                for (int packet = 0; packet < 12; packet++) {
-                    send(connection);
-                }
+                send(connection);
             } while (System.nanoTime() - beganNanos > TimeUnit.MILLISECONDS.toNanos(100));
             printArrivals(step);
         }
@@ -164,7 +159,6 @@ class MarkExpiryTest {
                             .matcher(set)
                             .results()
                             .map(value -> Integer.decode(value.group()))
-                            .sorted()
                             .toList());
         }
     }
