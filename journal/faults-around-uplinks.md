@@ -1,9 +1,9 @@
 # Faults around weak and dead uplinks
 
 Since [the last check](faults-under-steering.md), Foreflow has begun to steer DataNodes' connections, and has a new rule on free space and new patches in the DataNode and the executor.
-A model that wrote none of this read the changes, and ran 21 real nights: 13 with Foreflow, and 8 twins without it that met the same faults of disks, links, executors and hosts.
+A model that wrote none of this read the changes, and ran 22 real nights: 14 with Foreflow, and 8 twins without it that met the same faults of disks, links, executors and hosts.
 
-**Every answer was right, no job failed, and marks ended within 121 ms.** The rule on free space broke its promise on disks of different sizes, which is mended.
+**Every answer was right, no job failed, and marks ended within 122 ms.** The rule on free space broke its promise on disks of different sizes, which is mended.
 
 ## The promises
 
@@ -11,7 +11,7 @@ A model that wrote none of this read the changes, and ran 21 real nights: 13 wit
 |---|---|---|
 | Every answer is right, and no job fails | Each job's checksum | Held: 30 of 30 in every night |
 | No fault of Foreflow's fails a task | Each lost task's reason | Held. With Foreflow, every failed task came from a killed executor or a crashed host. After the full-size crash there were twice as many as in the twin: see 3 |
-| Marks end within 200 ms | Each marked packet, as it left its host | Held: the last came at most 115 ms after an agent was killed or paused, and 121 ms after the leader was. On separate machines the clocks differed by up to 200 ms, so only faults of agents count there |
+| Marks end within 200 ms | Each marked packet, as it left its host | Held: the last came at most 115 ms after an agent was killed or paused, and 122 ms after controllers were. On separate machines the clocks differed by up to 200 ms, so only faults of agents count there |
 | Advice ends within 200 ms | The last lease in each advice file | Held: 178 ms for a host's disks, and 171 ms for the NameNode. That a hook obeys it was not timed |
 | No fetch is held for a minute | Each fetch, in its reducer | Held: the slowest took 41 s, at a disk that had stalled for 30 |
 | No file is left behind, or lies where Spark does not look | Spark's directories | Held, but for a crashed host's: 65 files against the twin's 73, and 371 against 449 |
@@ -30,6 +30,7 @@ The small nights had three hosts in three racks, three controllers, and scale 0.
 | `links`: two weak uplinks, 9 kills and pauses of agents, 5 of controllers, a killed executor | fe52420a | 82, 74 | 5, 31 | 0, 4 |
 | The same, with 0.3.1's hook in the workers | c6976b63 | 43 | 6 | 0 |
 | The same, spraying | 094d50f8 | 50 | 6 | 0 |
+| The same, once spraying had been taken out | 4d172135 | 50 | 4 | 3 |
 | `disks`: one slow, one stalled for 20 s, 11 kills and pauses of agents, a killed leader, 3 killed executors | fe52420a | 78, 66 | 16, 23 | 1, 1 |
 | The same | 094d50f8 | 52 | 22 | 4 |
 | `dead`: a weak uplink, one that drops everything, and then one that is down. Routing has withdrawn the last two | 1f5af167 | 57, 57 | 2, 14 | 0, 0 |
