@@ -215,4 +215,5 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Reading the tests that changed after 0.3.1](reading-the-changed-tests.md) | Judge each changed test, and the simulator's new cache | Two expected failures are back. The new cache follows Linux, but helps only Foreflow |
 | [The tests that changed with the one reader and steering](tests-after-one-reader.md) | Have each changed test judged by a model that did not change it | One weakened test hid a stall, which is mended. Four losses are now expected failures |
 | [Faults under steering](faults-under-steering.md) | Run real Spark and HDFS under faults, beside twins with no Foreflow | Every answer was right, and advice ended within 181 ms. The rule on free space herded files, and an agent cannot be restarted while a disk hangs |
+| [Faults around uplinks](faults-around-uplinks.md) | Run 14 nights under faults beside 8 twins, and read the changed tests | Every answer was right, and marks ended within 122 ms. The rule on free space overfilled disks of mixed sizes, which is mended |
 | [Faults after 0.3.1](faults-after-0.3.1.md) | Run the safe drops, the disks' measure and both cores under faults, with an upgrade and the way back | No wrong answer or failed job. A mark could be renewed late, and the lab dated one too early |
