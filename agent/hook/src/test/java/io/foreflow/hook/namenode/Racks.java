@@ -8,9 +8,8 @@ import io.foreflow.hook.protocol.ClusterAdvice;
 import io.foreflow.hook.rig.HadoopLine;
 import io.foreflow.hook.rig.Host;
 import io.foreflow.hook.rig.Jvm;
+import io.foreflow.lab.fixtures.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,12 +52,14 @@ final class Racks {
     private final Host host;
     private final Path home;
     private final Map<String, Object> settings = new HashMap<>();
+    private final Ports ports;
     private final Jvm workers;
 
     /** Racks and hosts are numbered from 1. Each rack also has an address, .9, that is no DataNode's. */
     Racks(Host host, Path home, int racks, int hostsInRack) throws IOException {
         this.host = host;
         this.home = home;
+        ports = host.own(new Ports());
         StringBuilder table = new StringBuilder();
         for (int rack = 1; rack <= racks; rack++) {
             for (int number = 1; number <= 9; number++) {
@@ -157,10 +158,9 @@ final class Racks {
         return this;
     }
 
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
+    /** Below the kernel's own range, from which a web server that starts first could be given the same port. */
+    private String freeAddress() {
+        return "127.0.0.1:" + ports.next();
     }
 
     static void logWarnings(Path home) throws IOException {
