@@ -188,13 +188,39 @@ Each has now run at full size, with every answer right and no fault. Foreflow is
   against under 3. So we infer that the master's machine was disturbed. The controller, the reporter and the NameNode's agent also took half a core of its four. It needs a race on one idle machine.
 - A fetch that fails with no failed task has been a speculative copy's. Either it was interrupted, which Spark alone shows too, or its job had ended and the shuffle was deleted. Under Foreflow, nine were of the second kind on `bad-night`, and none without.
 
+## On one idle machine
+
+These are Foreflow's median runs of [the race on seed 97](../docs/performance/night.md), at 3290fec0. That has [fewer waits for scans](what-scans-wait-for.md), [no flush of indexes](what-writes-wait-for.md), [a lighter agent](waking-cold.md) and [the fix of the stall](stall-on-a-slow-disk.md).
+
+|Phase|From, s|Hosts done: half/90%/last|Tasks done|Busy to 90%: cores/disks/top disk/links|Tasks' %: compute/table read/write/shuffle read/write|Last task|
+|-|-|-|-|-|-|-|
+|**`healthy`**, for a limit of 57|0|138/138/138|84/114/138|84/60/68/15|36/31/12/13/6|training_set 6|
+|clicks_clean 1|1|15/15/16|7/13/16|76/81/98/0|17/75/0/0/7|worker2, 7 s: slow table read|
+|clicks_clean 2|16|48/48/49|34/45/49|92/78/91/24|27/0/42/30/0|worker5, 4 s: began last|
+|sessions 2|51|77/78/78|69/76/78|76/73/85/17|7/83/0/0/9|worker3, 4 s: began last|
+|sessions 3|78|94/94/94|88/93/94|93/30/64/17|38/0/17/42/0|worker2, 0 s: began last|
+|training_set 5|117|129/129/131|125/129/131|26/50/89/8|6/89/0/0/5|worker1, 4 s: slow table read|
+|**`slow-disk`**, for a limit of 59|0|148/148/149|93/123/149|77/58/79/14|28/28/9/27/4|training_set 6|
+|clicks_clean 1|1|15/16/17|7/13/17|91/75/93/0|26/63/0/0/7|worker3, 5 s: slow table read|
+|clicks_clean 2|17|66/66/67|55/65/67|80/70/96/21|10/0/24/66/0|worker0, 2 s: began last|
+|sessions 2|69|89/90/93|83/88/93|70/61/98/12|8/83/0/0/7|worker3, 1 s: run again|
+|sessions 3|93|107/107/107|103/106/107|78/28/86/16|27/0/18/54/0|worker4, 0 s: began last|
+|training_set 4|127|139/139/139|134/138/139|22/51/78/5|5/92/0/0/3|worker1, 2 s: began last|
+
+In both a core was busy for 103 s. On `healthy` that was tasks 39, JIT 32, executors' I/O 12, DataNode 7 and agent 7. The typical fetch took 0.04 s, and the slowest 1% from 1.3 s, or 2.1 with the slow disk.
+
+- **Those changes did not move the gain**, which is 1.17 and 1.32 here, and was 1.17 and 1.35 on seed 61. The two builds were not raced on one seed. A host seeks for about 80 s and not 95.
+- The slow disk costs Foreflow 7%, nearly all in `clicks_clean 2`, which reads what was written before the disk slowed. That stage took 47, 50 and 69 s, against 31 to 33. No fetch took a minute, but one took 42 s.
+- The chain's map stages wait for tables 75 to 90% of their time, while the busiest disk is 85 to 98% busy and the mean one 50 to 80%.
+- With uplinks six times as fast, seed 61's healthy night took 129 s in one run, against about 136.
+
 ## What stands in the way
 
 The aim is twice the limit. The idle machine's `healthy` night takes about 135 s for a limit of 54 to 61, and these remain.
 
 | | Measured | Why it stays |
 |---|---|---|
-| Processor time | A core is busy for about 100 s, which is a truer limit than the disks'. Foreflow's own part is 7 to 10 | The compilers' 30 s are the same for every contender. Other compilers' settings were not tried, since only the faster side would be likely to gain |
-| The last third | Stages of 18 slots, one after another, with the cores and disks often under half busy | Only an order that knows the chain could start it sooner, and [none has gained yet](order-of-applications.md) |
+| Processor time | A core is busy for about 100 s, which is a truer limit than the disks'. Foreflow's own part is 7 to 10 | The compilers' 30 s are the same for every contender. With only the first compiler, [neither side's night changed](racing-the-steering.md#what-else-could-bind) |
+| The last third | Stages of 18 slots, one after another, with the cores and disks often under half busy | Only an order that knows the chain could start it sooner, and [even an oracle's gained nothing](chain-first.md) |
 | Seeks for small files | 53 of a host's 123 s are for writes and the file system, and 10 for tables' checksums | The agent holds no write |
 | Pages that may not be dropped | A third of what is written, and perhaps 2 to 3 GB of reads | [Safety](dropping-only-what-was-read.md#written-pages) |
