@@ -61,18 +61,12 @@ class LoadingIT extends OnHost {
         host.shuffle(1, 3, 1, 1000).fetch(host.reducer(), 0).awaitEveryByte();
 
         MockAgent agent = host.agent();
-        // The hook rightly holds nothing while a busy machine has let the agent's lease lapse, so this asks again.
-        Fetch fetch;
-        boolean isHeld;
-        int tries = 0;
-        do {
-            fetch = host.shuffle(2 + tries, 3, 1, 1000).fetch(host.reducer(), 0);
-            tries++;
-            isHeld = agent.awaitHeard("asked", 3 * tries).stream()
-                    .skip(3L * (tries - 1))
-                    .allMatch(asked -> asked.fields().get(2).equals(true));
-        } while (!isHeld && tries < 5);
-        assertThat(isHeld).isTrue();
+        // Orders are obeyed in turn, so the answer shows that the hook has its first lease.
+        agent.orders().probe();
+        agent.awaitHeard("probed", 1);
+        Fetch fetch = host.shuffle(0, 3, 1, 1000).fetch(host.reducer(), 0);
+        assertThat(agent.awaitHeard("asked", 3))
+                .allMatch(asked -> asked.fields().get(2).equals(true));
         agent.close();
         fetch.awaitEveryByte();
     }
