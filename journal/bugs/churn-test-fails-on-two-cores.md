@@ -38,5 +38,5 @@ In 18 of those last runs we sampled the least that any lease had left. It was 0 
 
 **Test.** `ChurnIT` on two cores. It still needs them to itself.
 
-**Seen again** at 4d172135, on a virtual machine of 32 cores, in 3 runs of 10. Two of those ran beside other tests, on other cores. They took 44, 68 and 95 s, and those that passed took 35 to 41.
+**Seen again** at 4d172135, on a virtual machine of 32 cores, in 3 runs of 9. Two of those ran beside other tests, on other cores. They took 44, 68 and 95 s, and those that passed took 35 to 41.
 The cause was not found, and no earlier commit was run beside it. Unlike a shipped controller, the test's JVM does not touch its heap in advance. Leases now also end when the ordering thread is silent for 150 ms.
