@@ -79,19 +79,24 @@ final class Inotify implements AutoCloseable {
      * @return what ends the subscription
      */
     Runnable subscribe(Path directory, int writes, Subscriber subscriber) throws IOException {
-        int watch;
-        try {
-            watch = Libc.inotify_add_watch(
-                    descriptor,
-                    directory.toString(),
-                    MOVED_TO_OR_CREATED | MOVED_FROM_OR_DELETED | writes | ONLY_DIRECTORY | ADD_TO_MASK);
-        } catch (LastErrorException e) {
-            throw new IOException(e);
+        while (true) {
+            int watch = addWatch(directory, writes);
+            synchronized (this) {
+                subscribers.computeIfAbsent(watch, key -> new ArrayList<>(1)).add(subscriber);
+            }
+            // The watch may have ended before the subscriber could be told. The kernel would then give another number.
+            boolean stillWatched = false;
+            try {
+                stillWatched = addWatch(directory, writes) == watch;
+            } finally {
+                if (!stillWatched) {
+                    unsubscribe(watch, subscriber);
+                }
+            }
+            if (stillWatched) {
+                return () -> unsubscribe(watch, subscriber);
+            }
         }
-        synchronized (this) {
-            subscribers.computeIfAbsent(watch, key -> new ArrayList<>(1)).add(subscriber);
-        }
-        return () -> unsubscribe(watch, subscriber);
     }
 
     /** Whether a subscription failed because the user has reached {@code fs.inotify.max_user_watches}. */
@@ -123,6 +128,17 @@ final class Inotify implements AutoCloseable {
         } catch (LastErrorException e) {
             LOG.warn("Files will be polled, which is slower: raise fs.inotify.max_user_instances ({})", e.getMessage());
             return NONE;
+        }
+    }
+
+    private int addWatch(Path directory, int writes) throws IOException {
+        try {
+            return Libc.inotify_add_watch(
+                    descriptor,
+                    directory.toString(),
+                    MOVED_TO_OR_CREATED | MOVED_FROM_OR_DELETED | writes | ONLY_DIRECTORY | ADD_TO_MASK);
+        } catch (LastErrorException e) {
+            throw new IOException(e);
         }
     }
 

@@ -105,9 +105,10 @@ final class WatchedDirectory implements Inotify.Subscriber {
             return;
         }
         unsubscribe();
+        // Before subscribing, since the new watch can end at once.
+        unwatched = false;
         try {
             subscription = watcher.inotify.subscribe(path, root.writes.mask, this);
-            unwatched = false;
             watcher.watches.incrementAndGet();
         } catch (IOException e) {
             if (Inotify.isOutOfWatches(e)) {
