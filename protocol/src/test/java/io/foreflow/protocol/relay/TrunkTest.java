@@ -29,6 +29,7 @@ class TrunkTest {
     @Test
     void aRacksFramesLeaveInOnePacketWithOneCopyOfTheExcerpt() {
         EmbeddedChannel channel = new EmbeddedChannel();
+        channel.freezeTime();
         Trunk trunk = new Trunk(channel, Frame.BYTES_MAX, (unused, number) -> {});
         ByteString excerpt = ByteString.copyFrom(new byte[100_000]);
 
