@@ -61,9 +61,6 @@ class LoadingIT extends OnHost {
         host.shuffle(1, 3, 1, 1000).fetch(host.reducer(), 0).awaitEveryByte();
 
         MockAgent agent = host.agent();
-        // Orders are obeyed in turn, so the answer shows that the hook has its first lease.
-        agent.orders().probe();
-        agent.awaitHeard("probed", 1);
         Fetch fetch = host.shuffle(0, 3, 1, 1000).fetch(host.reducer(), 0);
         assertThat(agent.awaitHeard("asked", 3))
                 .allMatch(asked -> asked.fields().get(2).equals(true));

@@ -390,9 +390,7 @@ class MissingFilesIT extends OnHost {
             Event asked = agent.heard("asked").get(before);
             Thread.sleep(LOOKED_UP_MILLIS);
             // An agent that is late to renew is late to read too. The answer follows all that the hook has told.
-            int probes = agent.heard("probed").size();
-            agent.orders().probe();
-            agent.awaitHeard("probed", probes + 1);
+            agent.awaitOrdersObeyed();
             if (asked.fields().get(2).equals(true)
                     && agent.heard("passed").stream().noneMatch(passed -> passed.number(0) == asked.number(0))) {
                 return fetch;

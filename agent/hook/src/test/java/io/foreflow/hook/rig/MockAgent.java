@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /** An agent with no policy. It writes down what it hears, asks for holds, and releases only what a test tells it to. */
@@ -38,6 +39,7 @@ public final class MockAgent implements AutoCloseable {
     private final ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
     private final List<Event> events = new ArrayList<>();
     private final CompletableFuture<Void> alive = new CompletableFuture<>();
+    private final Semaphore probesAnswered = new Semaphore(0);
     private final HookDoor door;
     private final Offers offers;
     private volatile Orders orders;
@@ -94,6 +96,8 @@ public final class MockAgent implements AutoCloseable {
     private synchronized void hear(Event event) {
         if (event.name.equals("alive")) {
             alive.complete(null);
+        } else if (event.name.equals("probed")) {
+            probesAnswered.release();
         } else if (!event.name.equals("batchEnded")) {
             events.add(event);
         }
@@ -128,9 +132,17 @@ public final class MockAgent implements AutoCloseable {
         return alive;
     }
 
+    /** Returns once the hook has its first lease. */
     public MockAgent awaitHook() {
         awaitHeard("replayed", 1);
+        awaitOrdersObeyed();
         return this;
+    }
+
+    /** Orders are obeyed in turn, so a probe's answer shows that all before it have been. */
+    public void awaitOrdersObeyed() {
+        orders.probe();
+        await().atMost(60, SECONDS).pollInterval(5, MILLISECONDS).until(() -> probesAnswered.tryAcquire());
     }
 
     public synchronized List<Event> heard() {
