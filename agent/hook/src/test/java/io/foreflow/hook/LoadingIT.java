@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,8 +54,10 @@ class LoadingIT extends OnHost {
         assertThatItSchedules(host.agent());
     }
 
+    /** Every request is held only if the agent renews its lease of 100 ms in time. */
     @ParameterizedTest
     @EnumSource
+    @Tag("timed")
     void inAPodItServesWithNoAgentAndMeetsOneThatComesLater(Line line) throws Exception {
         String option = "-javaagent:" + Host.JAR + "=pod:" + Files.createDirectories(host.hookDirectory());
         host.start(line, Map.of(), line.classPath(), List.of(option));
