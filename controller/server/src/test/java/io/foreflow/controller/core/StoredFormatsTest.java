@@ -37,7 +37,7 @@ class StoredFormatsTest {
 
     /** Written by experiments/stored-directories, with packed transfers. There is a run in the snapshot, and one after it. */
     @ParameterizedTest
-    @ValueSource(strings = {"9b87c53a", "94778937"})
+    @ValueSource(strings = {"9b87c53a", "94778937", "f8a86fc8", "d8f4f864"})
     void aClusterOpensWholeOnEveryReplicaAndAgainAfterThisVersionHasWrittenToIt(String release) throws IOException {
         unzip(release, directory);
         for (int start = 0; start < 2; start++) {
