@@ -30,7 +30,7 @@ class FullHostTest {
                     long[] free = new long[DISKS];
                     Arrays.fill(free, DISK_BYTES);
                     free[1] = gigabytes * 1_000_000_000;
-                    return new FreeSpace(disksWith(free), disk -> false, 0).isShort(1);
+                    return disksWith(free).space().isShort(1);
                 }))
                 .containsExactly(805L, 5L);
     }
@@ -68,37 +68,15 @@ class FullHostTest {
         double[] shares = new double[DISKS];
         Arrays.fill(shares, 1);
         shares[EMPTIER] = shareOfTheEmptier;
+        ModelDisks disks = disksWith(free);
         int taken = 0;
         for (int file = 0; file < FILES; file++) {
-            FreeSpace space = new FreeSpace(disksWith(free), disk -> false, 0);
-            int chosen = DiskChooser.choose(shares.clone(), space, file % DISKS);
-            free[chosen] -= FILE_BYTES;
-            taken += chosen == watched ? 1 : 0;
+            taken += disks.write(FILE_BYTES, shares, file % DISKS) == watched ? 1 : 0;
         }
         return (double) taken / FILES;
     }
 
-    private static Candidates disksWith(long[] free) {
-        return new Candidates() {
-            @Override
-            public int count() {
-                return free.length;
-            }
-
-            @Override
-            public String path(int directory) {
-                return "/data/" + directory;
-            }
-
-            @Override
-            public long freeBytes(int directory) {
-                return free[directory];
-            }
-
-            @Override
-            public long totalBytes(int directory) {
-                return DISK_BYTES;
-            }
-        };
+    private static ModelDisks disksWith(long[] free) {
+        return new ModelDisks(LongStream.generate(() -> DISK_BYTES).limit(DISKS).toArray(), free);
     }
 }

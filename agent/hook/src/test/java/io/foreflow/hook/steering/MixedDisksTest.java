@@ -63,14 +63,11 @@ class MixedDisksTest {
         }
     }
 
-    private static final class Host implements Candidates {
-        private final long[] sizes;
-        private final long[] free;
+    private static final class Host extends ModelDisks {
         private final double[] shares;
 
         Host(long[] sizes, IntToLongFunction free, double[] shares) {
-            this.sizes = sizes;
-            this.free = IntStream.range(0, sizes.length).mapToLong(free).toArray();
+            super(sizes, IntStream.range(0, sizes.length).mapToLong(free).toArray());
             this.shares = shares;
         }
 
@@ -93,8 +90,7 @@ class MixedDisksTest {
         /** The framework draws each disk for so many bytes. */
         void writeToEach(long bytes) {
             for (long file = 0; file < bytes / FILE_BYTES * count(); file++) {
-                FreeSpace space = new FreeSpace(this, disk -> false, 0);
-                free[DiskChooser.choose(shares.clone(), space, (int) (file % count()))] -= FILE_BYTES;
+                write(FILE_BYTES, shares, (int) (file % count()));
             }
         }
 
@@ -103,26 +99,6 @@ class MixedDisksTest {
             long[] beyond = free.clone();
             Arrays.setAll(beyond, i -> free[i] - (long) (part * (double) sizes[i]));
             return Arrays.stream(beyond).min().orElseThrow();
-        }
-
-        @Override
-        public int count() {
-            return sizes.length;
-        }
-
-        @Override
-        public String path(int directory) {
-            return "/data/" + directory;
-        }
-
-        @Override
-        public long freeBytes(int directory) {
-            return free[directory];
-        }
-
-        @Override
-        public long totalBytes(int directory) {
-            return sizes[directory];
         }
     }
 }

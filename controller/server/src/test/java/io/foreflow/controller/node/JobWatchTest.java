@@ -9,14 +9,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.foreflow.common.Json;
-import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.jobs.SourceFailure;
-import io.foreflow.controller.raft.Replica;
-import io.foreflow.lab.fixtures.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -27,12 +23,8 @@ import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,9 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Three whole controllers follow a stand-in for Spark's master. Each night, "load" runs after "extract". */
 class JobWatchTest {
-    private static final Ports PORTS = new Ports();
-    private static final int REPLICAS = 3;
-
     @TempDir
     Path directory;
 
@@ -54,9 +43,7 @@ class JobWatchTest {
     private volatile boolean masterIsUp = true;
     private final HttpServer master = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final HttpClient client = HttpClient.newHttpClient();
-    private final List<Integer> ports =
-            Stream.generate(PORTS::next).limit(2 * REPLICAS).toList();
-    private final Map<Integer, ControllerNode> nodes = new HashMap<>();
+    private final ThreeControllers controllers = new ThreeControllers();
 
     JobWatchTest() throws IOException {}
 
@@ -71,23 +58,18 @@ class JobWatchTest {
             exchange.close();
         });
         master.start();
-        Files.writeString(directory.resolve("topology.yaml"), """
-                {spines: 1, nic: 1Gbit/s, uplink: 1Gbit/s, hosts: [{name: a, address: 127.0.0.1, rack: 0}]}
-                """);
         for (int back = 3; back > 0; back--) {
             Instant start = tonight.minus(Duration.ofDays(back));
             list("extract", start, 8 + back, "FINISHED");
             list("load", start.plus(Duration.ofMinutes(8 + back)), 20, "FINISHED");
         }
         list("extract", tonight, 5, "RUNNING");
-        for (int id = 0; id < REPLICAS; id++) {
-            start(id);
-        }
+        startControllers();
     }
 
     @AfterEach
     void stop() {
-        nodes.values().forEach(ControllerNode::close);
+        controllers.close();
         master.stop(0);
     }
 
@@ -102,8 +84,8 @@ class JobWatchTest {
         assertThat(get("forecast").at("/unmatched_rules/0").asText()).isEqualTo("retired*");
 
         // A job ends while nobody leads, and the master has forgotten the earlier nights.
-        int deposed = leader();
-        Objects.requireNonNull(nodes.remove(deposed)).close();
+        int deposed = controllers.leader();
+        controllers.stop(deposed);
         listed.clear();
         list("extract", tonight, 4, "FINISHED");
         list("load", tonight.plus(Duration.ofMinutes(4)), 1, "RUNNING");
@@ -118,7 +100,7 @@ class JobWatchTest {
         restartAll();
         patiently().until(() -> get("jobs").equals(learnt));
         patiently().until(() -> get("night").at("/caveats/0").asText().contains("Sign in"));
-        assertThat(Objects.requireNonNull(nodes.get(leader())).status().failingJobSources())
+        assertThat(controllers.node(controllers.leader()).status().failingJobSources())
                 .extracting(SourceFailure::cause)
                 .containsExactly(SourceFailure.Cause.FORMAT);
         assertThat(((ObjectNode) get("night")).<JsonNode>set("caveats", report.get("caveats")))
@@ -152,7 +134,7 @@ class JobWatchTest {
                         .POST(HttpRequest.BodyPublishers.noBody()))
                 .contains("extract"));
 
-        Objects.requireNonNull(nodes.remove(leader())).close();
+        controllers.stop(controllers.leader());
 
         // "First" never lowers a priority.
         assertThat(get("jobs/what-if?job=extract*").get("priority").asInt()).isEqualTo(7);
@@ -176,48 +158,17 @@ class JobWatchTest {
     }
 
     private void restartAll() throws IOException, InterruptedException {
-        nodes.values().forEach(ControllerNode::close);
-        nodes.clear();
-        for (int id = 0; id < REPLICAS; id++) {
-            start(id);
-        }
+        controllers.close();
+        startControllers();
     }
 
-    private void start(int id) throws IOException, InterruptedException {
+    private void startControllers() throws IOException, InterruptedException {
         LocalTime time = LocalTime.ofInstant(tonight, ZoneOffset.UTC).truncatedTo(ChronoUnit.MINUTES);
-        Path file = Files.writeString(directory.resolve("controller.yaml"), """
-                listen: 127.0.0.1:0
-                status: 127.0.0.1:%d
-                replica: {id: %d, peers: %s, directory: replica%2$d}
-                topology: topology.yaml
-                admin_token: token
+        controllers.start(
+                directory, """
                 jobs: {sources: ['http://127.0.0.1:%d/json/'], nights: {start: '%s'}}
                 planner: {jobs: [{match: 'load*', deadline: '%s'}, {match: 'retired*', priority: 1}]}
-                """.formatted(
-                        ports.get(REPLICAS + id),
-                        id,
-                        ports.stream()
-                                .limit(REPLICAS)
-                                .map(port -> "'127.0.0.1:" + port + "'")
-                                .toList(),
-                        master.getAddress().getPort(),
-                        time.minusHours(6),
-                        time.plusMinutes(20)));
-        nodes.put(
-                id,
-                new ControllerNode(
-                        SettingsFile.read(file, ControllerConfig.class).value(), Replica::start));
-    }
-
-    private int leader() {
-        return patiently()
-                .until(
-                        () -> nodes.entrySet().stream()
-                                .filter(node -> node.getValue().status().leads())
-                                .map(Map.Entry::getKey)
-                                .toList(),
-                        leaders -> leaders.size() == 1)
-                .get(0);
+                """.formatted(master.getAddress().getPort(), time.minusHours(6), time.plusMinutes(20)));
     }
 
     /** A busy machine may depose a leader at any moment, so it asks until one answers. */
@@ -226,8 +177,7 @@ class JobWatchTest {
     }
 
     private HttpRequest.Builder request(String page) {
-        return HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + ports.get(REPLICAS + leader()) + "/api/" + page));
+        return HttpRequest.newBuilder(controllers.leadersApi(page));
     }
 
     private String send(HttpRequest.Builder request) throws IOException, InterruptedException {

@@ -1,5 +1,8 @@
 package io.foreflow.controller.planner.jobs;
 
+import static io.foreflow.controller.planner.jobs.RunsByMinute.DAY;
+import static io.foreflow.controller.planner.jobs.RunsByMinute.millis;
+import static io.foreflow.controller.planner.jobs.RunsByMinute.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -16,8 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which jobs make a night, and their states. Each night, ingest runs from minute 60 to 120, and report from then to 240. */
 class JobsOfANightTest {
-    private static final long MINUTE_MILLIS = 60_000;
-    private static final int DAY = 1440;
 
     private final RunLog log = new RunLog();
     private List<JobRule> rules = List.of();
@@ -302,17 +303,5 @@ class JobsOfANightTest {
 
     private void store(JobRun.Builder run) {
         log.apply(RunLogChange.newBuilder().addRuns(run).build());
-    }
-
-    private static JobRun.Builder run(String name, int startMinute, int endMinute) {
-        return JobRun.newBuilder()
-                .setId(name + startMinute)
-                .setName(name)
-                .setStartMillis(millis(startMinute))
-                .setEndMillis(endMinute == 0 ? 0 : millis(endMinute));
-    }
-
-    private static long millis(int minute) {
-        return MINUTE_MILLIS * (1000L * DAY + minute);
     }
 }

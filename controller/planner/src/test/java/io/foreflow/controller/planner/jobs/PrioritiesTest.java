@@ -1,5 +1,8 @@
 package io.foreflow.controller.planner.jobs;
 
+import static io.foreflow.controller.planner.jobs.RunsByMinute.DAY;
+import static io.foreflow.controller.planner.jobs.RunsByMinute.millis;
+import static io.foreflow.controller.planner.jobs.RunsByMinute.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +19,6 @@ import org.junit.jupiter.api.Test;
 
 /** "join" usually takes 60 minutes, of which 40 go on fetching what needs 13 alone. "report" follows it, and "other" runs beside it. */
 class PrioritiesTest {
-    private static final int DAY = 1440;
 
     private final RunLog log = new RunLog();
     private final Declarations declarations = new Declarations();
@@ -154,17 +156,5 @@ class PrioritiesTest {
 
     private void store(JobRun.Builder run) {
         log.apply(RunLogChange.newBuilder().addRuns(run).build());
-    }
-
-    private static JobRun.Builder run(String name, int startMinute, int endMinute) {
-        return JobRun.newBuilder()
-                .setId(name + startMinute)
-                .setName(name)
-                .setStartMillis(millis(startMinute))
-                .setEndMillis(endMinute == 0 ? 0 : millis(endMinute));
-    }
-
-    private static long millis(int minute) {
-        return 60_000 * (1000L * DAY + minute);
     }
 }

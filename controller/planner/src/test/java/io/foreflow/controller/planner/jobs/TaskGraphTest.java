@@ -1,5 +1,7 @@
 package io.foreflow.controller.planner.jobs;
 
+import static io.foreflow.controller.planner.jobs.RunsByMinute.DAY;
+import static io.foreflow.controller.planner.jobs.RunsByMinute.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** What a scheduler's order among tasks does to the order of shuffles, and to what is learnt. */
 class TaskGraphTest {
-    private static final int DAY = 1440;
 
     private final RunLog log = new RunLog();
     private final Declarations declarations = new Declarations();
@@ -166,9 +167,5 @@ class TaskGraphTest {
 
     private static String key(String task) {
         return "airflow\t" + task;
-    }
-
-    private static long millis(int minute) {
-        return 60_000 * (1000L * DAY + minute);
     }
 }
