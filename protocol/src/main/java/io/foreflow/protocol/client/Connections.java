@@ -179,14 +179,16 @@ final class Connections implements ControllerLinks {
 
     private void tick(Receiver receiver) {
         if (!closed) {
-            long delayNanos = Protocol.RENEWAL_NANOS;
+            long nowNanos = System.nanoTime();
+            long dueNanos = nowNanos + Protocol.RENEWAL_NANOS;
             try {
                 watchRelay(receiver);
-                delayNanos = receiver.tick(System.nanoTime());
+                dueNanos = nowNanos + receiver.tick(nowNanos);
                 guide = receiver.status().leased() ? receiver.status().controller() : -1;
             } finally {
-                delayNanos += Math.floorMod(-(System.nanoTime() + delayNanos), TICK_GRID_NANOS);
-                loop.schedule(() -> tick(receiver), delayNanos, TimeUnit.NANOSECONDS);
+                dueNanos += Math.floorMod(-dueNanos, TICK_GRID_NANOS);
+                // The clock is read again, or a stall during this tick would put off the lease's end by as long.
+                loop.schedule(() -> tick(receiver), dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             }
         }
     }
