@@ -2,7 +2,7 @@
 
 **Problem.** In [the site's night](where-the-site-night-goes.md), tasks spent a third of their time reading tables. In the map stages of the last chain it was 85 to 90%, while the disks were little over half busy.
 
-**Decision.** A task waits for a cold block's disk fewer times. The hook tells the agent sooner, a long read takes its turn at once, and a task's short columns are read together.
+**Decision.** A task waits for a cold block's disk fewer times. The hook tells the agent sooner, and a long read takes its turn at once. Reading a task's short columns together was built, and [taken out again](#the-two-predictions-counted).
 [The manual](../docs/internals/tables.md) has the rules. Map tasks took 4 to 8% less time. **The night's makespan did not measurably change.**
 
 ## One task
@@ -38,8 +38,8 @@ A wide task reads like the one above and writes 23 MB, and a narrow one reads fo
 | | Wide | Narrow | Wide, beside narrow | Narrow, beside wide |
 |---|---|---|---|---|
 | Before | 12.5 (11.9–13.7) | 6.6 (5.3–7.7) | 14.8 (13.2–16.8) | 13.5 (12.8–14.1) |
-| Tell the agent sooner, and take the turn at once | 12.3 (11.1–13.5) | 6.1 (5.4–7.0) | 14.7 (13.6–16.8) | 13.0 (11.7–14.6) |
-| **And read short columns together** | 11.8 (10.8–13.2) | 5.2 (4.8–5.6) | 14.4 (13.5–15.5) | 9.3 (8.7–9.9) |
+| **Tell the agent sooner, and take the turn at once** | 12.3 (11.1–13.5) | 6.1 (5.4–7.0) | 14.7 (13.6–16.8) | 13.0 (11.7–14.6) |
+| And read short columns together | 11.8 (10.8–13.2) | 5.2 (4.8–5.6) | 14.4 (13.5–15.5) | 9.3 (8.7–9.9) |
 | That, with every footer cached | 11.2 (10.2–11.8) | 4.6 (4.2–5.0) | 14.2 (12.4–16.5) | 7.8 (7.0–9.0) |
 | That, with writes that give way to reads for 3 s | 10.8 (9.5–11.8) | 5.4 (4.9–6.2) | 12.7 (12.0–13.7) | 7.8 (7.1–8.5) |
 
@@ -59,7 +59,7 @@ All rows after the second include it.
 | That, with the disks' queues in the NameNode within half a second | 150 | 2,593 | 28 |
 | Such queues, which also count how busy a disk is | 184* | 2,754* | 31* |
 | A short read ends the agent's turn | 169* | 2,854* | 35* |
-| **Read short columns together**, on a later main | 156 | 2,573 | 34 |
+| Read short columns together, on a later main | 156 | 2,573 | 34 |
 | That, with writes that give way for 2 s | 152 | 2,678 | 32 |
 
 The starting build took 151 s in a run with no trace.
@@ -74,6 +74,16 @@ The starting build took 151 s in a run with no trace.
 | Writes that give way | In the night they took 8 s more of seeks, and map tasks gained nothing. Linux starts writes itself once a tenth of the spare memory is dirty, which is two outputs there. It may pay on hosts with more memory |
 
 My wrong guess was that fewer waits would add up to less waiting. On a busy disk most of what is spared moves to the task's next read.
+
+## The two predictions, counted
+
+Neither had moved a night's makespan, so we counted what each spares. [The trace](../experiments/what-scans-wait-for/README.md) is of the warm-up and the first part of a night on two hosts at scale 1, with an emulated cache of 400 MB each.
+Its machine was too crowded for times to mean anything, and it was cut off after ten minutes.
+
+| Prediction | Its code | What it did | Decision |
+|---|---|---|---|
+| A task's next short columns, from its executor's last task | 190 lines, twelve constants | 68 loads stood in for 74 reads, so it spared waits and hardly a seek. About 600 other short loads still needed the disk. Of its 47 MB, 9 were never asked for | **Taken out.** A stage of narrow scans loses what the one host above showed, 15 to 30% |
+| A block whose footer was cold is cold | 29 lines, two constants | Of 103 long reads, nearly all cold, two took the head out of turn. Without it every cold one does, which is [a filed bug](bugs/short-table-read-takes-two-operations.md) | **Kept.** It spares a seek and a wait for each long read, and reads nothing in vain |
 
 ## What it costs elsewhere
 

@@ -10,7 +10,6 @@ import io.foreflow.hook.protocol.Orders;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -163,9 +162,6 @@ public final class DataNode {
         final long heapBytes;
         int asked;
 
-        /** What its task is expected to read next, until its first load has shown whether the block is cached. */
-        List<ReadPatterns.Range> expected;
-
         /** Its stream and its loads. Those may outlast the stream on a disk that hangs. */
         int users = 1;
 
@@ -180,7 +176,6 @@ public final class DataNode {
             this.call = call;
             this.disk = disk;
             this.heapBytes = heapBytes;
-            expected = tables.patterns.after(call, tables.timers.nanoTime());
         }
 
         @Override
@@ -233,22 +228,7 @@ public final class DataNode {
             }
             tables.countLoad(directory, diskBytes);
             disk.scans().loadEnded(run, Load.Outcome.of(diskBytes, run.sizeBytes()), tables.timers.nanoTime());
-            if (diskBytes > 0 && !isLong()) {
-                expected.forEach(this::loadExpected);
-            }
-            expected = List.of();
             unuse();
-        }
-
-        /** The task asks for one range at a time, and would wait behind the disk's other work for each. */
-        void loadExpected(ReadPatterns.Range range) {
-            users++;
-            disk.pages()
-                    .load(filesOf(call), range.start(), range.end(), true, () -> {})
-                    .thenAccept(diskBytes -> tables.timers.execute(() -> {
-                        tables.countLoad(directory, diskBytes);
-                        unuse();
-                    }));
         }
 
         void letGo() {

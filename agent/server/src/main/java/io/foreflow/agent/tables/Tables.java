@@ -36,7 +36,6 @@ public final class Tables {
     final ScanMemory memory;
     final BooleanSupplier areWritesBehind;
     final Counter droppedBytes;
-    final ReadPatterns patterns = new ReadPatterns();
 
     private final BooleanSupplier isActive;
     private final LongFunction<Optional<BlockDisk>> findDisk;

@@ -23,8 +23,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataNodeTest implements BlockDisk {
@@ -69,32 +67,6 @@ class DataNodeTest implements BlockDisk {
         loads.element().begun.run();
 
         assertThat(released).containsExactly(1);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, 0", "200000, 1"})
-    void aTasksNextColumnIsLoadedWithItsFirstOnlyIfThatNeededTheDisk(long diskBytes, int furtherLoads)
-            throws IOException {
-        readColumn("/blk_1", 0, 200_000);
-        readColumn("/blk_1", 9 * MB, 200_000);
-
-        readColumn("/blk_2", 0, diskBytes);
-
-        assertThat(loads)
-                .hasSize(furtherLoads)
-                .allMatch(load -> load.files.data().equals("/blk_2"));
-        while (!loads.isEmpty()) {
-            endLoad(diskBytes);
-        }
-        assertThat(released).isEmpty();
-        assertThat(heap.takenBytes()).isZero();
-    }
-
-    private void readColumn(String file, long start, long diskBytes) throws IOException {
-        node.opened(1, new BlockCall(file, file + ".meta", DEVICE, 64 * MB, start, start + 200_000, "client").encode());
-        node.asked(1, 0);
-        endLoad(diskBytes);
-        node.ended(1);
     }
 
     @Test

@@ -15,7 +15,7 @@ public final class DiskScans {
     /** Each further scan that waits is due a run's time later, so that a crowd of them cannot shut shuffles out. */
     private static final int PROMPT_TURNS = 8;
 
-    public static final long SHORT_BYTES_MAX = 4 << 20;
+    static final long SHORT_BYTES_MAX = 4 << 20;
 
     /** A stage has many tasks, so a read is taken for this part of what its job asks of the disk. */
     private static final int READS_PER_JOB = 8;
