@@ -108,6 +108,22 @@ class RandomNightsTest {
         check(99_000_210, 1, Policy.FOREFLOW);
     }
 
+    /** The agent has 3 MB of memory, and its host is paused for 50 s. Fetches are held for up to 97 s. */
+    @Test
+    @Tag("long")
+    @ExpectedToFail(value = "the disk could only just have served its queue", withExceptions = AssertionError.class)
+    void noHoldLastsAMinuteAtAHostThatWasPausedForMostOfOne() {
+        check(123_000_001_572L, 1, Policy.FOREFLOW);
+    }
+
+    /** Nothing fails. Eight fetches are held for 64 to 70 s. */
+    @Test
+    @Tag("long")
+    @ExpectedToFail(value = "the cause is not known", withExceptions = AssertionError.class)
+    void noHoldLastsAMinuteAtASoundDiskWithFiftySecondsOfWork() {
+        check(123_000_003_969L, 1, Policy.FOREFLOW);
+    }
+
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
     @ParameterizedTest
     @ValueSource(longs = {710_000_010_128L, 2273, 3458, 4539})

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device of one disk or several, each of 150 MB/s with 8 ms for a seek. */
 class DiskQueueTest {
@@ -24,6 +25,7 @@ class DiskQueueTest {
     private final Object[] lastReader = new Object[8];
     private long nowNanos;
     private long shufflesDelayNanos = 800_000_000;
+    private long diskBytesPerSecond = 150 * MB;
 
     /** It goes to the back after each turn, as a table's scan does. */
     private final class Table extends Transfer {
@@ -74,6 +76,7 @@ class DiskQueueTest {
     private final class Shuffles {
         final DiskQueue.Claim claim = queue.newClaim(() -> endings.add(new Ending(nowNanos, this::goOn)), () -> 2);
         long begunBytes;
+        long readBytes;
 
         Shuffles() {
             goOn();
@@ -85,6 +88,7 @@ class DiskQueueTest {
                 DiskQueue.Slice slice = queue.begin(claim, this, begunBytes, bytes, DiskQueue.HAD_TURN, nowNanos);
                 begunBytes += bytes;
                 read(this, 0, bytes, () -> {
+                    readBytes += bytes;
                     queue.end(slice, Outcome.FROM_DISK, nowNanos);
                     goOn();
                 });
@@ -167,12 +171,32 @@ class DiskQueueTest {
         assertThat(readBytes(tables)).isGreaterThan(10 * 8 * 125 * MB);
     }
 
+    @Test
+    void theKernelsReadsWouldEndWithinTheLastLimitIfTheDiskFellTo100KilobytesASecond() {
+        checkKernelsReadsAt100KilobytesASecond();
+    }
+
+    @Test
+    @ExpectedToFail(value = "two slices grow with the disk's rate", withExceptions = AssertionError.class)
+    void theKernelsReadsWouldEndWithinTheLastLimitIfAFastDiskFellTo100KilobytesASecond() {
+        diskBytesPerSecond = 250 * MB;
+        checkKernelsReadsAt100KilobytesASecond();
+    }
+
+    private void checkKernelsReadsAt100KilobytesASecond() {
+        Shuffles shuffles = new Shuffles();
+
+        runUntil(10 * SECOND);
+
+        assertThat((shuffles.begunBytes - shuffles.readBytes) / 100_000).isBetween(1L, 100L);
+    }
+
     private static long readBytes(List<Table> tables) {
         return tables.stream().mapToLong(table -> table.readBytes).sum();
     }
 
     private void read(Object reader, int disk, long bytes, Runnable ended) {
-        long nanos = (reader == lastReader[disk] ? 0 : 8_000_000) + bytes * SECOND / (150 * MB);
+        long nanos = (reader == lastReader[disk] ? 0 : 8_000_000) + bytes * SECOND / diskBytesPerSecond;
         lastReader[disk] = reader;
         busyUntilNanos[disk] = Math.max(nowNanos, busyUntilNanos[disk]) + nanos;
         endings.add(new Ending(busyUntilNanos[disk], ended));
