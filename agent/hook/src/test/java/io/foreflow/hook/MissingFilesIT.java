@@ -2,6 +2,7 @@ package io.foreflow.hook;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Orders;
@@ -383,12 +384,15 @@ class MissingFilesIT extends OnHost {
     }
 
     /** Returns once the fetch has been held for a while. It asks again if a busy machine has made the lease lapse. */
-    private static Fetch held(MockAgent agent, Callable<Fetch> ask) throws Exception {
+    private Fetch held(MockAgent agent, Callable<Fetch> ask) throws Exception {
         for (int tries = 0; tries < TRIES_MAX; tries++) {
             int before = agent.heard("asked").size();
             Fetch fetch = asked(agent, ask);
             Event asked = agent.heard("asked").get(before);
             Thread.sleep(LOOKED_UP_MILLIS);
+            // On a busy machine, the look-up may still be waiting for a core.
+            await().atMost(Duration.ofMinutes(1)).pollDelay(Duration.ZERO).until(() -> !host.server()
+                    .hasRunnableThread("shuffle-server|foreflow-hook-l"));
             // An agent that is late to renew is late to read too. The answer follows all that the hook has told.
             agent.awaitOrdersObeyed();
             if (asked.fields().get(2).equals(true)

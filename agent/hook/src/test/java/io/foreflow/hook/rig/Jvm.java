@@ -71,7 +71,16 @@ public final class Jvm implements AutoCloseable {
 
     /** Linux keeps the first 15 letters of each. */
     public List<String> threadNames() throws IOException {
-        Process list = new ProcessBuilder("sh", "-c", "cat /proc/" + pid() + "/task/*/comm")
+        return ofEachThread("comm");
+    }
+
+    /** Whether a thread whose name begins like this pattern is running, or waiting for a core. */
+    public boolean hasRunnableThread(String namePattern) throws IOException {
+        return ofEachThread("stat").stream().anyMatch(stat -> stat.matches("\\d+ \\((" + namePattern + ").*\\) R .*"));
+    }
+
+    private List<String> ofEachThread(String file) throws IOException {
+        Process list = new ProcessBuilder("sh", "-c", "cat /proc/" + pid() + "/task/*/" + file)
                 .redirectError(Redirect.DISCARD)
                 .start();
         return list.inputReader(UTF_8).lines().toList();
