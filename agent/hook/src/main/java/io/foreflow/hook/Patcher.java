@@ -74,13 +74,15 @@ final class Patcher implements ClassFileTransformer {
             }
             ClassReader reader = new ClassReader(bytes);
             ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
-            int ofDataNode = DataNodePatch.CLASSES.indexOf(name);
-            int ofNameNode = NameNodePatch.CLASSES.indexOf(name);
-            if (ofDataNode >= 0) {
+            // HDFS's servers have several classes patched, and only one of each shows that the server is there.
+            boolean showsServer = true;
+            if (DataNodePatch.CLASSES.contains(name)) {
                 reader.accept(new DataNodePatch(name, writer), 0);
-            } else if (ofNameNode >= 0) {
+                showsServer = name.equals(DataNodePatch.NODE);
+            } else if (NameNodePatch.CLASSES.contains(name)) {
                 reader.accept(new NameNodePatch(name, writer), 0);
-                if (ofNameNode == 0) {
+                showsServer = name.equals(NameNodePatch.NAMESYSTEM);
+                if (showsServer) {
                     NameNodeSites.followAdvice();
                 }
             } else {
@@ -90,7 +92,7 @@ final class Patcher implements ClassFileTransformer {
                 sparkVersions.put(loader, version);
             } else if (name.equals(DataNodePatch.VOLUMES)) {
                 book.serving(DiskShares.VOLUMES_FRAMEWORK, version);
-            } else if (ofDataNode <= 0 && ofNameNode <= 0) {
+            } else if (showsServer) {
                 book.serving(server.framework, version);
             }
             return writer.toByteArray();

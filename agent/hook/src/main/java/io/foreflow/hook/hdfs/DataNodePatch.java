@@ -26,7 +26,7 @@ import org.objectweb.asm.Type;
  */
 public final class DataNodePatch extends ClassVisitor {
     private static final String PACKAGE = "org/apache/hadoop/hdfs/server/datanode/";
-    private static final String NODE = PACKAGE + "DataNode";
+    public static final String NODE = PACKAGE + "DataNode";
     private static final String CONNECTION = PACKAGE + "DataXceiver";
     private static final String SENDER = PACKAGE + "BlockSender";
     private static final String DATASET = PACKAGE + "fsdataset/impl/FsDatasetImpl";

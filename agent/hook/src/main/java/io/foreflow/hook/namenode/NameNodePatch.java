@@ -21,7 +21,7 @@ import org.objectweb.asm.Type;
  * methods' frames stay right. It throws unless the class has the place for its call.
  */
 public final class NameNodePatch extends ClassVisitor {
-    private static final String NAMESYSTEM = "org/apache/hadoop/hdfs/server/namenode/FSNamesystem";
+    public static final String NAMESYSTEM = "org/apache/hadoop/hdfs/server/namenode/FSNamesystem";
     private static final String POLICY = "org/apache/hadoop/hdfs/server/blockmanagement/BlockPlacementPolicyDefault";
 
     /** The class that shows a JVM to be a NameNode comes first. */
