@@ -127,6 +127,17 @@ class SilentReporterTest {
         }
     }
 
+    /** The capacity gives the weights of large fetches, and the times by which a NameNode chooses replicas. */
+    @Test
+    void burstsThatLeaveQueuesCostASoundUplinkNoCapacityOrWeight() {
+        for (int i = 0; i < 60; i++) {
+            Arrays.fill(bytesPerSecond, UPLINK * (2 + i % 3) / 10);
+            run(1);
+            assertThat(capacity()).isEqualTo(UPLINK);
+            assertThat(weights()).containsOnly(0.25);
+        }
+    }
+
     @Test
     void aWeakUplinkStaysInThePlanWhileItIsAvoidedAndLeavesItOnceItCarriesMore() {
         runUntilWeakWithRoom(10);

@@ -30,6 +30,11 @@ final class Ceiling {
         return bytesPerSecond;
     }
 
+    /** Whether every reading of the last two seconds or more has had a queue, and about one rate. */
+    boolean isReachedNow() {
+        return steadyReadings > 0 && lastNanos - steadySinceNanos >= STEADY_NANOS;
+    }
+
     void forget() {
         bytesPerSecond = Double.POSITIVE_INFINITY;
     }

@@ -208,14 +208,14 @@ public final class LinkEstimate {
         if (Math.abs(averageUnseen - unseen) > UNSEEN_STEP * nominal) {
             unseen = averageUnseen;
         }
-        if (backlogged) {
+        if (backlogged && ceiling.isReachedNow()) {
             // It may have been full only while it had the most transfers. Fewer then took at least their part of its
             // capacity.
             double most = Math.min(capacity, rate + (peakOverMean - 1) * (rate - Math.max(0, averageUnseen)));
             wasFullAt(rate);
             most = Math.max(most, fullRate);
             capacity = most < capacity / 2 ? most : capacity + smoothing * (most - capacity);
-        } else if (isWorthTrying(rack)) {
+        } else if (!backlogged && isWorthTrying(rack)) {
             capacity *= rate > WELL_USED * capacity ? BUSY_RECOVERY : IDLE_RECOVERY;
         }
         capacity = Math.min(nominal, Math.max(capacity, Math.max(rate, FLOOR * nominal)));
