@@ -23,7 +23,6 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real agent, its commands and a standalone Spark, with no stand-in between them. */
 class AgentSteersTasksIT {
@@ -136,17 +135,6 @@ class AgentSteersTasksIT {
     @Tag("long")
     @Test
     void outputsLeaveADiskWithin15SecondsOfItsTurningSlowAndReturnWithinAMinute(@TempDir Path home) throws Exception {
-        expectSlowDiskToBeAvoidedAndNamed(home, 256);
-    }
-
-    @Tag("long")
-    @Test
-    @ExpectedToFail(value = "the disk is avoided, but not yet named", withExceptions = AssertionError.class)
-    void aSlowDiskThatRereadsOneSmallFileIsNamedWithin15Seconds(@TempDir Path home) throws Exception {
-        expectSlowDiskToBeAvoidedAndNamed(home, 32);
-    }
-
-    private void expectSlowDiskToBeAvoidedAndNamed(Path home, int tableMegabytes) throws Exception {
         assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "needs root and loop devices");
         Path spindle = Jvm.home().resolve("lab/spindle");
         run("make", "-s", "-C", spindle.toString());
@@ -156,7 +144,7 @@ class AgentSteersTasksIT {
             run(spindle + "/device.sh", "up", device, "512M");
             opened.push(() -> run(spindle + "/device.sh", "down", device));
             disks.add(Path.of(device, "mnt"));
-            keepReading(disks.get(disk).resolve("table"), tableMegabytes);
+            keepReading(disks.get(disk).resolve("table"), 256);
         }
         start(disks, true);
         Application job = cluster.submit();

@@ -66,15 +66,18 @@ public record DeviceCounts(
         return Math.min(busyMillis, readMillis + writeMillis) / 1e3;
     }
 
-    /**
-     * Of a spinning disk. Writes that it has answered sooner than a platter can have only reached its cache, and say nothing of
-     * its speed, so then this has only the reads.
-     */
-    DeviceCounts withoutCachedWrites() {
-        return (double) writtenBytes
-                        > SlowRate.PLATTER_BYTES_PER_SECOND_MAX * (double) Math.min(busyMillis, writeMillis) / 1e3
-                ? new DeviceCounts(reads, readBytes, readMillis, 0, 0, 0, discards, busyMillis, inFlight)
-                : this;
+    /** Of two disks that work side by side. Together they are as slow as the busier, and move the bytes of both. */
+    DeviceCounts beside(DeviceCounts other) {
+        return new DeviceCounts(
+                Math.max(reads, other.reads),
+                readBytes + other.readBytes,
+                Math.max(readMillis, other.readMillis),
+                Math.max(writes, other.writes),
+                writtenBytes + other.writtenBytes,
+                Math.max(writeMillis, other.writeMillis),
+                Math.max(discards, other.discards),
+                Math.max(busyMillis, other.busyMillis),
+                Math.max(inFlight, other.inFlight));
     }
 
     public long bytes() {

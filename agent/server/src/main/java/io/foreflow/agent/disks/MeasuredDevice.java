@@ -35,6 +35,7 @@ final class MeasuredDevice {
     private final List<PhysicalDisk> disks;
 
     private final List<String> names;
+    private final PlatterWork platters;
     private double requestBytes;
     private double queueSeconds;
     private double busyShare;
@@ -45,32 +46,30 @@ final class MeasuredDevice {
         this.disks = disks;
         names = disks.stream().map(disk -> disk.counters.name()).toList();
         cost = new DiskCost(seekBytes);
+        platters = new PlatterWork(cost, disks.size(), seekBytes);
     }
 
-    /** Call it after each look at its disks. Together they are as slow as the busiest, and move the bytes of all. */
+    /** Call it after each look at its disks. */
     void learn() {
         if (disks.stream().noneMatch(PhysicalDisk::isCounted)) {
             return;
         }
-        long requests = 0;
-        long bytes = 0;
-        long inFlight = 0;
-        double busySeconds = 0;
-        double stalledSeconds = 0;
-        for (PhysicalDisk disk : disks) {
-            DeviceCounts finished = disk.seeks() ? disk.finished().withoutCachedWrites() : disk.finished();
-            requests = Math.max(requests, finished.requests());
-            bytes += finished.bytes();
-            inFlight = Math.max(inFlight, finished.inFlight());
-            busySeconds = Math.max(busySeconds, finished.showsProgress() ? finished.workingS() : 0);
-            stalledSeconds = Math.max(stalledSeconds, disk.stalledSeconds());
-        }
+        DeviceCounts finished =
+                disks.stream().map(PhysicalDisk::finished).reduce(DeviceCounts.NONE, DeviceCounts::beside);
+        long requests = finished.requests();
+        long bytes = finished.bytes();
+        long inFlight = finished.inFlight();
+        double busySeconds = finished.workingS();
+        double stalledSeconds =
+                disks.stream().mapToDouble(PhysicalDisk::stalledSeconds).max().orElse(0);
         if (seeks()) {
             cost.rotates();
         }
         if (disks.stream().anyMatch(disk -> disk.state() == DiskState.DEAD)) {
             // It fails its requests at once, which would make it the cheapest disk of all.
             cost.countedStall(DEAD_SECONDS);
+        } else if (seeks()) {
+            platters.finished(finished, stalledSeconds);
         } else {
             cost.counted(requests, bytes, busySeconds);
             cost.countedStall(stalledSeconds);
@@ -102,7 +101,7 @@ final class MeasuredDevice {
     /** A file of several disks may lie on any of them, so those go by their counters alone. */
     void probeIfDue(List<Path> directories) {
         if (disks.size() == 1) {
-            disks.get(0).probeIfDue(directories, transfer -> cost.streamed(transfer.bytes(), transfer.seconds()));
+            disks.get(0).probeIfDue(directories, cost);
         }
     }
 

@@ -1,12 +1,12 @@
 package io.foreflow.agent.disks;
 
+import io.foreflow.agent.scheduler.cost.DiskCost;
 import io.foreflow.agent.session.Timers;
 import io.foreflow.common.status.DiskState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /** Reads one disk's counters, and probes it when its {@link DiskJudge} asks. The event loop owns it. */
 final class PhysicalDisk {
@@ -47,13 +47,15 @@ final class PhysicalDisk {
             judge = new DiskJudge(now, seekBytes, timers.nanoTime());
         }
         judge.look(now, timers.nanoTime());
-        finished = now.since(progress);
-        progress = finished.showsProgress() ? now : progress;
-        isCounted |= finished.showsProgress() || now.inFlight() > 0;
+        boolean hasProgressed = now.since(progress).showsProgress();
+        finished = now.since(hasProgressed ? progress : now);
+        progress = hasProgressed ? now : progress;
+        isCounted |= hasProgressed || now.inFlight() > 0;
     }
 
-    /** Probes one of the files in these directories, if that is due. {@code measured} runs on the loop. */
-    void probeIfDue(List<Path> directories, Consumer<RateProbe.Measured> measured) {
+    /** Probes one of the files in these directories, if that is due, and tells the cost what it finds. */
+    void probeIfDue(List<Path> directories, DiskCost cost) {
+        judge.rate.counted(cost.bytesPerSecond());
         if (isProbing || isGone || !counters.canBeProbed() || !judge.wantsProbe(timers.nanoTime())) {
             return;
         }
@@ -64,13 +66,13 @@ final class PhysicalDisk {
                 isProbing = false;
                 judge.probed(outcome, timers.nanoTime());
                 if (outcome instanceof RateProbe.Measured transfer) {
-                    measured.accept(transfer);
+                    cost.streamed(transfer.bytes(), transfer.seconds());
                 }
             });
         });
     }
 
-    /** What it finished between the last look and the last one before that showed progress. */
+    /** What it finished between the last look and the last one before that showed progress. Its time counts once something has ended. */
     DeviceCounts finished() {
         return finished;
     }

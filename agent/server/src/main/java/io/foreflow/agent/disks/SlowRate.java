@@ -42,6 +42,9 @@ final class SlowRate {
     /** A disk that is being read is probed this often, even if its counts leave no doubt of its rate. */
     private static final long LONG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A slow disk that has a queue has no time to spare. */
+    private static final long SLOW_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     /** Each is in another place, so one bad sector makes no dead disk. */
     private static final int FAILURES_MIN = 3;
 
@@ -64,6 +67,9 @@ final class SlowRate {
 
     private double latestRate;
 
+    /** By its cost, which follows its counters. That is no proof, but calls for a probe at once. */
+    private double countedRate = Double.POSITIVE_INFINITY;
+
     /** Its first probes follow each other closely, so that it is known before it can change. */
     private boolean isLearning = true;
 
@@ -73,7 +79,7 @@ final class SlowRate {
     private long slowNanos;
     private boolean isSlow;
 
-    /** How many probes in a row have gone against the verdict, and since when. */
+    /** How many more probes have gone against the verdict than for it, and since when. A disk's own buffer answers some. */
     private int dissents;
 
     private long dissentNanos;
@@ -89,12 +95,19 @@ final class SlowRate {
      * @param isNamed whether it is at fault. It may then be given no work that would show its recovery
      */
     boolean wantsProbe(DeviceCounts lately, boolean isNamed, long nowNanos) {
-        if ((dissents > 0 && spoilt < SPOILT_MAX) || (failures > 0 && !isFailing())) {
+        boolean mayHurry = spoilt < SPOILT_MAX;
+        double seconds = lately.workingS();
+        if (failures > 0 && !isFailing()) {
             return true;
-        } else if (nowNanos - probedNanos < PAUSE_NANOS && !(isLearning && spoilt < SPOILT_MAX)) {
+        } else if (mayHurry && dissents > 0) {
+            // More probes would name it no sooner.
+            return isSlow || nowNanos - dissentNanos >= dissents * SLOW_NANOS_MIN / (SLOW_PROBES_MIN - 1);
+        } else if (mayHurry && !isNamed && countedRate < slowRate() && (spoilt > 0 || seconds > 0)) {
+            return true;
+        } else if (nowNanos - probedNanos < (isSlow && lately.inFlight() > 0 ? SLOW_PAUSE_NANOS : PAUSE_NANOS)
+                && !(isLearning && mayHurry)) {
             return false;
         }
-        double seconds = lately.workingS();
         boolean isInDoubt = usualRate == 0 || (double) lately.bytes() < slowRate() * seconds;
         return isNamed
                 || (lately.reads() > 0 && nowNanos - probedNanos >= LONG_PAUSE_NANOS)
@@ -143,7 +156,7 @@ final class SlowRate {
         boolean seemsSlow = bytesPerSecond < (isSlow ? RECOVERY_MARGIN : 1) * slowRate();
         boolean isConfirming = isConfirming();
         dissentNanos = dissents == 0 ? nowNanos : dissentNanos;
-        dissents = seemsSlow == isSlow ? 0 : dissents + 1;
+        dissents = seemsSlow == isSlow ? Math.max(0, dissents - 1) : dissents + 1;
         if (isSlow
                 ? dissents >= RECOVERED_PROBES
                 : dissents >= SLOW_PROBES_MIN && nowNanos - dissentNanos >= SLOW_NANOS_MIN) {
@@ -176,6 +189,10 @@ final class SlowRate {
 
     void compareWith(double siblingsRate) {
         this.siblingsRate = siblingsRate;
+    }
+
+    void counted(double bytesPerSecond) {
+        countedRate = bytesPerSecond;
     }
 
     double speedShare() {

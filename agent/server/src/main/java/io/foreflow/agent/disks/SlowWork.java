@@ -24,7 +24,7 @@ final class SlowWork {
     private static final double RECOVERED_RATIO = 1.15;
 
     /** A disk answers so many bytes of writes from its own cache, and pays for them during later requests. */
-    private static final int CACHE_SEEKS = 32;
+    static final int CACHE_SEEKS = 32;
 
     private static final int SAMPLES = 12;
 

@@ -74,7 +74,7 @@ final class Replay {
         if (words[1].equals("fault")) {
             stretches.add(new Stretch(words[2], nowS));
         } else if (words[1].equals("counts")) {
-            judge.look(add(words), nowNanos);
+            judge.look(add(words, totals), nowNanos);
             note(stretch, judge.state(nowNanos));
             askedS = judge.wantsProbe(nowNanos) ? Math.min(askedS, nowS) : askedS;
         } else if (words[1].equals("probe") && nowS - Double.parseDouble(words[2]) >= askedS) {
@@ -89,7 +89,8 @@ final class Replay {
         }
     }
 
-    private DeviceCounts add(String[] words) {
+    /** Adds a line of counts to the totals. */
+    static DeviceCounts add(String[] words, long[] totals) {
         for (int i = 0; i < totals.length; i++) {
             totals[i] += Long.parseLong(words[2 + i]);
         }
