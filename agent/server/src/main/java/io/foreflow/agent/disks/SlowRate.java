@@ -34,6 +34,7 @@ final class SlowRate {
     private static final int SLOW_PROBES_MIN = 4;
 
     private static final long SLOW_NANOS_MIN = TimeUnit.SECONDS.toNanos(4);
+    private static final double CONFIRMING_SHARE = 0.25;
     private static final int RECOVERED_PROBES = 2;
 
     /** A probe takes about 35 ms of a sound disk. */
@@ -100,8 +101,7 @@ final class SlowRate {
         if (failures > 0 && !isFailing()) {
             return true;
         } else if (mayHurry && dissents > 0) {
-            // More probes would name it no sooner.
-            return isSlow || nowNanos - dissentNanos >= dissents * SLOW_NANOS_MIN / (SLOW_PROBES_MIN - 1);
+            return isSlow || mayConfirm(nowNanos);
         } else if (mayHurry && !isNamed && countedRate < slowRate() && (spoilt > 0 || seconds > 0)) {
             return true;
         } else if (nowNanos - probedNanos < (isSlow && lately.inFlight() > 0 ? SLOW_PAUSE_NANOS : PAUSE_NANOS)
@@ -113,6 +113,12 @@ final class SlowRate {
                 || (lately.reads() > 0 && nowNanos - probedNanos >= LONG_PAUSE_NANOS)
                 || (isInDoubt
                         && seconds >= Math.max(WORK_SECONDS_MIN, REQUEST_SECONDS_MIN * (double) lately.requests()));
+    }
+
+    /** Further probes make a verdict surer and no sooner, so they get only a part of the disk's time. */
+    private boolean mayConfirm(long nowNanos) {
+        return nowNanos - dissentNanos >= dissents * SLOW_NANOS_MIN / (SLOW_PROBES_MIN - 1)
+                || (double) (nowNanos - probedNanos) / 1e9 * CONFIRMING_SHARE >= RateProbe.FILE_BYTES_MIN / latestRate;
     }
 
     /** Other requests came between the probe's own, so it gave no figure. */
