@@ -106,9 +106,14 @@ final class DiskJudge {
         return hasVerdict ? DiskState.SOUND : DiskState.UNKNOWN;
     }
 
-    /** About what share of a sound disk's speed it has. */
-    double speedShare(long nowNanos) {
-        return Math.min(work.isSlow(nowNanos) ? work.speedShare() : 1, rate.isSlow(nowNanos) ? rate.speedShare() : 1);
+    /**
+     * About what share of a sound disk's speed it has. Its counters prove only the most that it can have, so without probes
+     * {@code suspectedShare}, which comes from its cost beside its host's other disks, counts too.
+     */
+    double speedShare(double suspectedShare, long nowNanos) {
+        return Math.min(
+                work.isSlow(nowNanos) ? work.speedShare() : 1,
+                rate.isSlow(nowNanos) ? rate.speedShare() : suspectedShare);
     }
 
     double stalledSeconds() {

@@ -125,7 +125,7 @@ final class MeasuredDevice {
                 worst,
                 worst.isFault()
                         ? disks.stream()
-                                .mapToDouble(PhysicalDisk::speedShare)
+                                .mapToDouble(disk -> disk.speedShare(suspectedSpeed))
                                 .min()
                                 .orElse(1)
                         : suspectedSpeed,

@@ -90,8 +90,8 @@ final class PhysicalDisk {
         return judge.rate.hasJustFailed();
     }
 
-    double speedShare() {
-        return judge.speedShare(timers.nanoTime());
+    double speedShare(double suspectedShare) {
+        return judge.speedShare(suspectedShare, timers.nanoTime());
     }
 
     double stalledSeconds() {

@@ -114,6 +114,21 @@ class DiskAdviceTest {
     }
 
     @Test
+    void diskThatCannotBeProbedGetsNoMoreFilesForBeingNamed() {
+        for (FakeDisk disk : List.of(sda, sdb)) {
+            disk.requestBytes = 2_000_000;
+            disk.requestMillis = 20;
+        }
+        pass(20);
+        sda.requestMillis *= 4;
+        pass(20);
+
+        assertThat(monitor.problem()).isPresent();
+        assertThat(monitor.health().get(0).speedShare()).isBetween(0.2, 0.3);
+        assertThat(share(DiskShares.FOR_TASKS, "a/local")).isLessThan(0.1);
+    }
+
+    @Test
     void busyDiskGivesWayWithinASecondUnderBothItsPaths() throws IOException {
         sda.queue = 100;
         pass(1);
