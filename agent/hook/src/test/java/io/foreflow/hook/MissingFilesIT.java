@@ -278,7 +278,7 @@ class MissingFilesIT extends OnHost {
         MockAgent agent = host.agent();
         List<Fetch> fetches = List.of(shuffle.fetch(reducer, 0), shuffle.fetchToDisk(reducer, 1));
         agent.awaitHeard("asked", 10);
-        Thread.sleep(LOOKED_UP_MILLIS);
+        awaitLookUps();
 
         Path directory = shuffle.file(0, "data").getParent();
         Path away = Files.move(directory, home.resolve("away"));
@@ -389,10 +389,7 @@ class MissingFilesIT extends OnHost {
             int before = agent.heard("asked").size();
             Fetch fetch = asked(agent, ask);
             Event asked = agent.heard("asked").get(before);
-            Thread.sleep(LOOKED_UP_MILLIS);
-            // On a busy machine, the look-up may still be waiting for a core.
-            await().atMost(Duration.ofMinutes(1)).pollDelay(Duration.ZERO).until(() -> !host.server()
-                    .hasRunnableThread("shuffle-server|foreflow-hook-l"));
+            awaitLookUps();
             // An agent that is late to renew is late to read too. The answer follows all that the hook has told.
             agent.awaitOrdersObeyed();
             if (asked.fields().get(2).equals(true)
@@ -401,6 +398,14 @@ class MissingFilesIT extends OnHost {
             }
         }
         throw new AssertionError("nothing is held");
+    }
+
+    private void awaitLookUps() throws InterruptedException {
+        Thread.sleep(LOOKED_UP_MILLIS);
+        // On a busy machine, one may still be waiting for a core.
+        await().atMost(Duration.ofMinutes(1))
+                .pollDelay(Duration.ZERO)
+                .until(() -> !host.server().hasRunnableThread("shuffle-server|foreflow-hook-l"));
     }
 
     /** Returns once the agent has heard of every block. */
