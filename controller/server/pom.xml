@@ -71,9 +71,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Leases need the collector and the compilers that a controller ships with.
-               With no soft limit, ZGC waits until the heap is nearly full, and then stalls threads. -->
-          <argLine>-Xmx2g -XX:SoftMaxHeapSize=1g -XX:+UseZGC</argLine>
+          <!-- Leases need the options that a controller ships with. Only the heap differs, since it holds 113 nodes. -->
+          <argLine>@../jvm.options -Xms2g -Xmx2g -XX:SoftMaxHeapSize=1g</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -38,5 +38,40 @@ In 18 of those last runs we sampled the least that any lease had left. It was 0 
 
 **Test.** `ChurnIT` on two cores. It still needs them to itself.
 
-**Seen again** at 4d172135, on a virtual machine of 32 cores, in 3 runs of 9. Two of those ran beside other tests, on other cores. They took 44, 68 and 95 s, and those that passed took 35 to 41.
-The cause was not found, and no earlier commit was run beside it. Unlike a shipped controller, the test's JVM does not touch its heap in advance. Leases now also end when the ordering thread is silent for 150 ms.
+## It failed again on a virtual machine of 32 cores
+
+It failed 4 runs of 13, each a slow one. We suspected an untouched heap, the ordering thread's new deadline, and the machine.
+So we logged each lapse's cause, both planning threads' lateness and every safepoint, and sampled each thread's running and waiting every 20 ms. Other work shared the cores.
+
+| Suspect | In five bursts of lapses, from three failed runs |
+|---|---|
+| The ordering thread | It was never 20 ms late. The planning thread was once, as it waited for a core |
+| Collections and safepoints | The longest near a lapse took 19 ms |
+| An untouched heap | With the heap touched in advance, one run of two still failed |
+| The table of file descriptors | Linux stops a thread that doubles it for up to 40 ms or so. No lapse came then |
+| The machine | In all five, the threads that a renewal passes through were waiting for cores, up to 74 ms at a time |
+
+A real-time thread on each core was also held up for 126 to 295 ms, seven times in seven minutes. No failure was caught on an idle machine whose processors were being stolen, so that steal does the same is inferred.
+
+**The test was wrong.** A lease lasts 160 ms and is asked for every 50, so it must end when a renewal is held up for 110 ms. The test blamed the product whoever had held it up.
+
+**Fix.** Its JVM now reads `controller/jvm.options`. `WithheldTime` records stolen time, waits for a core, and freezes of the whole process.
+A lapse fails the test unless these took a quarter of that lapse and the lease before it. Waits do not count while the process itself fills its cores.
+A lost session fails it too, unless the machine has ended leases so often that the leader must hand over, or has stalled for an election's timeout. The load is as before, and nothing is tried twice.
+
+| One run each | Lapses judged | Least share withheld | Result |
+|---|---|---|---|
+| Three other programs spin on its four cores | 25 | 61% | Passes |
+| A real-time program takes a quarter of each core, and all of them for 60 to 260 ms every 3 s | 481 | 72% | Passes |
+| It is stopped 22 times, for 100 to 500 ms | 169 | 63% | Passes, with a handover |
+| Planted: a shard sleeps for 170 ms, once | 1 | 17% | Fails |
+| Planted: it does so at every tenth change of the roster | 1 | 9% | Fails |
+| Planted: it spins for as long | 48 | 23% | Fails |
+| Planted: a shard drops sessions, once | 1 | | Fails |
+
+Two earlier forms failed when stopped. One, it seems, took a sample that the stop had interrupted for a reading from before it, and the other allowed no handover. At a load of 325 the second one also met a handover.
+
+**Cost.** A fault that strikes only while the machine is withholding cores is missed. On four cores the planted spin kept other threads waiting, and most of its lapses were excused.
+
+**The same mistake elsewhere.** `RelayTest` forbade any lapse during a move to a relay, and failed beside that real-time program. It now judges lapses in the same way.
+Its limit of a second, and the 200 ms of `PromptnessIT`, now leave out what the machine withheld. The other `timed` tests of the hook and the command passed beside that program unchanged.

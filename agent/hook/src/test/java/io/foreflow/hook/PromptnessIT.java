@@ -1,6 +1,5 @@
 package io.foreflow.hook;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +13,7 @@ import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.Reducer;
 import io.foreflow.hook.rig.Shuffle;
 import io.foreflow.hook.rig.Shuffle.Fetch;
+import io.foreflow.lab.fixtures.WithheldTime;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -47,7 +47,8 @@ class PromptnessIT extends OnHost {
     void aHeldReplyGoesWithin200MsOfTheAgentsEnd(HadoopLine line, String signal) throws Exception {
         MapOutputs outputs = host.start(line, false).mapOutputs(20, 1000);
         host.fetcher().ask(outputs).expect(outputs);
-        try (Jvm agent = host.agentProcess()) {
+        try (WithheldTime withheld = new WithheldTime();
+                Jvm agent = host.agentProcess()) {
             Fetcher fetcher = host.fetcher().ask(outputs);
             await().until(() -> agent.ask().equals("20"));
             assertThat(fetcher.in.available())
@@ -57,7 +58,7 @@ class PromptnessIT extends OnHost {
             agent.signal(signal);
             long startNanos = System.nanoTime();
             fetcher.expect(outputs, 0, 1);
-            long millis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            long millis = withheld.grantedBetween(startNanos, System.nanoTime()).toMillis();
 
             System.out.println(line + " " + signal + ": " + millis + " ms");
             assertThat(millis).isLessThan(200);
@@ -88,7 +89,8 @@ class PromptnessIT extends OnHost {
                 host.start(line, Map.of("spark.shuffle.io.mode", transport)).shuffle(0, 20, 1, 1000);
         Reducer reducer = host.reducer();
         shuffle.fetch(reducer, 0).awaitEveryByte();
-        try (Jvm agent = host.agentProcess()) {
+        try (WithheldTime withheld = new WithheldTime();
+                Jvm agent = host.agentProcess()) {
             Fetch fetch = shuffle.fetch(reducer, 0);
             await().until(() -> agent.ask().equals("20") && host.dscp() == 10);
             assertThat(fetch.arrived()).isZero();
@@ -96,11 +98,13 @@ class PromptnessIT extends OnHost {
             agent.signal(signal);
             long startNanos = System.nanoTime();
             fetch.blocks().get(19).get();
-            long millis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            long endNanos = System.nanoTime();
+            int dscp = host.dscp();
+            long millis = withheld.grantedBetween(startNanos, endNanos).toMillis();
 
             System.out.println(line + " " + transport + " " + signal + ": " + millis + " ms");
             assertThat(millis).isLessThan(200);
-            assertThat(host.dscp()).isZero();
+            assertThat(dscp).isZero();
             fetch.awaitEveryByte();
         }
     }

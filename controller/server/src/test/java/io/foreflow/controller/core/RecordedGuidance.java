@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** What an agent holds from the controller. */
 public class RecordedGuidance implements Guidance {
     public final Set<Reducer> reducers = ConcurrentHashMap.newKeySet();
+    public final Lapses lapseTimes = new Lapses();
     public volatile boolean leased;
     volatile boolean hasPlan;
     volatile StandingPlan plan = StandingPlan.getDefaultInstance();
@@ -24,6 +25,7 @@ public class RecordedGuidance implements Guidance {
 
     @Override
     public void resumed(long nowNanos) {
+        lapseTimes.resumed(nowNanos);
         sessions++;
         hasPlan = false;
         leased = true;
@@ -45,10 +47,12 @@ public class RecordedGuidance implements Guidance {
     public void lapsed(long nowNanos) {
         leased = false;
         lapses++;
+        lapseTimes.lapsed(nowNanos);
     }
 
     @Override
     public void restored(long nowNanos) {
+        lapseTimes.restored(nowNanos);
         leased = true;
     }
 }

@@ -3,9 +3,11 @@ package io.foreflow.controller.node;
 import static io.foreflow.controller.node.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.controller.core.Lapses;
 import io.foreflow.controller.node.JoinedCluster.Host;
 import io.foreflow.controller.raft.Replica;
 import io.foreflow.controller.raft.ReplicaConfig;
+import io.foreflow.lab.fixtures.WithheldTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
@@ -35,27 +37,28 @@ class ChurnIT {
         // Compiling for 113 nodes takes a whole core for as long as a churn lasts, and a small machine has none to
         // spare.
         if (Runtime.getRuntime().availableProcessors() < 4) {
-            churn(Files.createDirectory(logs.resolve("first")), host -> {});
+            churn(Files.createDirectory(logs.resolve("first")), (hosts, machine) -> {});
         }
-        churn(logs, ChurnIT::assertNeverLapsed);
+        churn(logs, ChurnIT::assertKeptTheirLeases);
     }
 
     /** Nothing else may write much to that disk meanwhile. Run alone, it checks a cold JVM on any machine. */
     @Test
     @Tag("long")
     void churnCostsNoOtherHostItsLeaseWhenEveryCommitWaitsForARealDisk(@TempDir Path logs) throws Exception {
-        churn(logs, ChurnIT::assertNeverLapsed);
+        churn(logs, ChurnIT::assertKeptTheirLeases);
     }
 
-    private static void assertNeverLapsed(Host host) {
-        assertThat(host.client.status().transfers().acknowledged()).isPositive();
-        assertThat(host.sessions).as("sessions").hasValue(1);
-        assertThat(host.client.status().session().lapses()).as("lapses").isZero();
+    private static void assertKeptTheirLeases(List<Host> hosts, WithheldTime machine) {
+        assertThat(hosts).allMatch(host -> host.client.status().transfers().acknowledged() > 0, "was acknowledged");
+        Lapses.assertOnlyCausedBy(
+                machine, hosts.stream().map(host -> host.lapses).toList());
     }
 
-    private static void churn(Path logs, Consumer<Host> check) throws Exception {
+    private static void churn(Path logs, BiConsumer<List<Host>, WithheldTime> check) throws Exception {
         ScheduledExecutorService night = Executors.newSingleThreadScheduledExecutor();
-        try (JoinedCluster cluster = new JoinedCluster(3)) {
+        try (WithheldTime withheld = Lapses.watchMachine();
+                JoinedCluster cluster = new JoinedCluster(3)) {
             cluster.logs = (config, network, machine, onFailure) ->
                     Replica.start(movedTo(logs, config), network, machine, onFailure);
             cluster.start("retire_after: 8s");
@@ -79,7 +82,7 @@ class ChurnIT {
                         .pollDelay(Duration.ZERO)
                         .until(() -> host.topology.serving().boxed().toList(), numbers::equals);
             }
-            assertThat(serving).allSatisfy(check);
+            check.accept(serving, withheld);
         } finally {
             night.shutdownNow();
         }

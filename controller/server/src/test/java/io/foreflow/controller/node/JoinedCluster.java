@@ -19,6 +19,7 @@ import io.foreflow.common.tls.Certificates;
 import io.foreflow.common.tls.NodeKey;
 import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.common.tls.Token;
+import io.foreflow.controller.core.Lapses;
 import io.foreflow.controller.raft.Replica;
 import io.foreflow.controller.warmup.WarmUpAgent;
 import io.foreflow.lab.fixtures.Ports;
@@ -262,6 +263,7 @@ final class JoinedCluster implements AutoCloseable {
     final class Host implements Guidance {
         final AtomicInteger sessions = new AtomicInteger();
         final AtomicInteger restarts = new AtomicInteger();
+        final Lapses lapses = new Lapses();
         final JoinedFiles files;
         final int number;
         final Network network;
@@ -338,6 +340,7 @@ final class JoinedCluster implements AutoCloseable {
         @Override
         public void resumed(long nowNanos) {
             sessions.incrementAndGet();
+            lapses.resumed(nowNanos);
         }
 
         @Override
@@ -347,9 +350,13 @@ final class JoinedCluster implements AutoCloseable {
         public void assigned(Assignments assignments, long nowNanos) {}
 
         @Override
-        public void lapsed(long nowNanos) {}
+        public void lapsed(long nowNanos) {
+            lapses.lapsed(nowNanos);
+        }
 
         @Override
-        public void restored(long nowNanos) {}
+        public void restored(long nowNanos) {
+            lapses.restored(nowNanos);
+        }
     }
 }

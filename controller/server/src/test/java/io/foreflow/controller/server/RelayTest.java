@@ -13,10 +13,12 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.core.Fixtures;
+import io.foreflow.controller.core.Lapses;
 import io.foreflow.controller.core.RecordedGuidance;
 import io.foreflow.controller.raft.ReplicaStatus;
 import io.foreflow.controller.warmup.MemoryLog;
 import io.foreflow.lab.fixtures.Ports;
+import io.foreflow.lab.fixtures.WithheldTime;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.client.AgentClient;
@@ -214,12 +216,12 @@ class RelayTest {
 
     private static void assertPauseCostsUnderASecond(EventLoop paused, RecordedGuidance heard) {
         Semaphore resume = new Semaphore(0);
-        long pausedNanos = System.nanoTime();
-        paused.execute(resume::acquireUninterruptibly);
-        try {
+        try (WithheldTime withheld = Lapses.watchMachine()) {
+            long pausedNanos = System.nanoTime();
+            paused.execute(resume::acquireUninterruptibly);
             patiently().until(() -> !heard.isPlacing());
             patiently().until(heard::isPlacing);
-            assertThat(Duration.ofNanos(System.nanoTime() - pausedNanos)).isLessThan(Duration.ofSeconds(1));
+            assertThat(withheld.grantedBetween(pausedNanos, System.nanoTime())).isLessThan(Duration.ofSeconds(1));
         } finally {
             resume.release();
         }
@@ -428,18 +430,21 @@ class RelayTest {
                 .hosts());
         all.set(0, new Topology.Host("h0", "127.0.0.1", 0));
         server.prepareFor(new Topology(2, small.nic(), small.uplink(), 4000, all));
-        AgentClient client = agent(0, new RecordedGuidance());
-        patiently().until(() -> statusOf(client).session().leased());
+        try (WithheldTime withheld = Lapses.watchMachine()) {
+            RecordedGuidance heard = new RecordedGuidance();
+            AgentClient client = agent(0, heard);
+            patiently().until(() -> statusOf(client).session().leased());
 
-        List<Address> relays = List.of(relayTo(controller).address());
-        loops.execute(() -> client.relaysChanged(relays));
-        awaitRelayed(client);
-        // By then it has closed the direct connection.
-        patiently()
-                .during(Duration.ofMillis(1500))
-                .until(() -> statusOf(client).session().leased());
+            List<Address> relays = List.of(relayTo(controller).address());
+            loops.execute(() -> client.relaysChanged(relays));
+            awaitRelayed(client);
+            // By then it has closed the direct connection.
+            patiently()
+                    .during(Duration.ofMillis(1500))
+                    .until(() -> statusOf(client).session().leased());
 
-        assertThat(statusOf(client).session().lapses()).isZero();
+            Lapses.assertOnlyCausedBy(withheld, List.of(heard.lapseTimes));
+        }
     }
 
     @Test
