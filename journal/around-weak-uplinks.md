@@ -36,7 +36,18 @@ Three minutes of the leaves' counters, at four readings a second, were replayed 
 | For 1.5 s, within 25% | 1 | 2 s |
 | **For 2 s, within 15%** | 0 | 2 s |
 
-The rule was chosen on that one trace. The weights of large fetches and the NameNode's times of uplinks still go by the looser estimate.
+The rule was chosen on that one trace. The capacity behind large fetches' weights and the NameNode's times of uplinks now falls only by such evidence too.
+It asks for two readings and not three, or one of 6 s, since a switch that refreshes its counters seldom would otherwise take minutes. With two readings always, `SteadyLoadTest` missed a weak link for a minute.
+
+| | Before | After |
+|---|---|---|
+| Sound links that lost capacity, of 24 in a small night's counters, at 5 to 11% of their rate | 2 | 0 |
+| `sim-240-degraded`, makespan | 311.7 | 311.1 |
+| `fast-40g-weak` | 54.0 | 54.4 |
+| `routers-weak` | 22.2 | 22.3 |
+| `lab-degraded`, five seeds | 68.7, 69.8, 74.5, 75.7, 71.5 | 73.8, 69.3, 73.5, 73.9, 79.0 |
+
+The simulator has no bursts, so it shows only the cost: a weak link is found about 1.5 s later, and not at all while it is full only for moments. No real night has measured this change by itself.
 
 ## What it gains
 

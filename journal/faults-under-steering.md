@@ -66,7 +66,8 @@ These replays had three controllers, four cores of their own, and a load of 35 t
    Since 99822e06 a disk gives its files up only within 50 GB of a limit. There the herd remains, and [the rule has since been replaced](disk-shares.md#free-space).
 2. **That change lets steering fill the fullest disk.** One that is past YARN's limit now counts as a refuge. With 200 GB free, it got half of the files, beside ten with 830 GB and one that was half empty. `FullHostTest` shows this and 1. It is mended: a disk with no room takes only the files of disks that have less free.
 3. **An agent that dies while a disk hangs stays away until the disk returns.** The direct reads of its probe cannot be interrupted, so the process is never reaped, and the rig's loop could not start another. Both times it was killed at 26 s,
-   the disk returned at 52 s, and the agent at 54 or 55 s. The first guess was that a new agent waits for the disk as it starts, but one started in a second beside a hung disk. systemd was not tried. It is open.
+   the disk returned at 52 s, and the agent at 54 or 55 s. The first guess was that a new agent waits for the disk as it starts, but one started in a second beside a hung disk. systemd was not tried. It is open, and `HungProbeTest` shows it.
+   Probing from a child process was weighed and not built: a thread that looks a file up on that disk can wait in the kernel in the same way. The shipped unit has a short `TimeoutStopSec` for this.
 4. **A restarted agent calls a slow disk sound,** mostly for 5 to 12 s, and once for 21 s. A disk now has no verdict until its probes or its work show one, and the alert lasts a minute longer.
 5. **HDFS's own exclusion of slow disks undoes recovery.** With `dfs.datanode.max.slowdisks.to.exclude=1`, a disk got no block in the 40 s after it had recovered, in the twin too. With 0 it got blocks within 10 s. The manual now says to leave it at 0.
 6. `status` blamed a leader of 0.3.1 for a table that was merely on its way. That is mended.

@@ -83,4 +83,9 @@ A disk whose only work is to reread one file of 32 MB is named late. A log of it
 At a true 37 MB/s, such probes gave 717 to 2,121 MB/s, or 87 and 174 where the buffer probably had a part. One fast probe ends a run of slow ones, and the next comes 5 s later.
 
 Discarding probes of over 300 MB/s, once a disk's usual rate is known, was tried. The test still failed in both runs: once that rate had not been learnt, and once a probe gave 174.
-Letting a run of slow probes outlast one fast one should mend it, but could raise false alarms, and has not been tried.
+
+A fast probe now only takes one off the count of slow ones, and a disk is probed at once when its counters show a low rate. Of six such disks, three were then named within 15 s, against none of six before.
+The machine's load was over 200, and the earlier run had less time to learn the usual rate. Over half of the probes were spoilt, and about a third of the rest came from the buffer.
+
+**It stays open.** A disk whose probes are half fast and half slow looks like a sound RAID volume on crowded cores. Every rule that discards the fast ones would, by our estimate, name such a volume every few days.
+The test on a real kernel would now pass about half of the time, so `SlowRateTest` has the case in its place, with every other probe fast.

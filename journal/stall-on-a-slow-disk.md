@@ -37,6 +37,7 @@ The earlier stall on a sound host, whose reads [sought three times as long](raci
 The first three nights with the fix had slowest fetches of 18, 31 and 38 s, the last with nothing steered. That is too few to show that the stall is gone.
 
 - **The first half minute after a disk slows.** It still serves the tables that were open, its unwritten outputs and the balancer, with 30 requests in its queue. In one traced night the agent loaded 9 MB of shuffles from it in 16 s.
-  The scheduler then still took its rate for 44 to 87 MB/s, where it was 15, so it did not [put it first](slow-disks-first.md).
-- **Probes.** A probe that other requests spoil is repeated at once, up to eight times. In that trace one began every 2 to 3 s, which is about a sixth of the slow disk's time. Pausing after each would save perhaps 5 s of it, but would delay verdicts, and was not tried.
+  The scheduler then still took its rate for 44 to 87 MB/s, where it was 15, so it did not [put it first](slow-disks-first.md). That was [the disk's write cache](one-measure-of-a-disk.md#the-write-cache), and is mended.
+- **Probes.** A probe that other requests spoil is repeated at once, up to eight times. In that trace one began every 2 to 3 s, which is about a sixth of the slow disk's time. Probes that only confirm a verdict are now paced, and a named disk with a queue is probed every 15 s and not 5.
+  In `SlowRateTest`, where every other probe is spoilt, they took 13 s of the first minute, and now take under 5. On loaded spindles, where each waits seconds for its turn, there was one every 6.4 s against 5.6, before the longer pause went by the queue.
 - **Evicted pages.** Of what the agent loads, it reads a quarter to a third again. Touching a slow disk's pages every second [did not help](../experiments/what-a-crash-costs/README.md): 113 MB were read again for 436 loaded, against 124 for 480, in one night each.
