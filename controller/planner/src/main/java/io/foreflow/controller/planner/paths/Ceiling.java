@@ -30,9 +30,9 @@ final class Ceiling {
         return bytesPerSecond;
     }
 
-    /** Whether it has had a queue and one rate for long enough, up to now. A lone reading shows no variation, and must be longer. */
+    /** Whether it has had a queue and one rate for long enough, up to now. */
     boolean isReachedNow() {
-        return steadyReadings > 0 && lastNanos - steadySinceNanos >= (steadyReadings == 1 ? 3 : 1) * STEADY_NANOS;
+        return steadyReadings > 0 && lastNanos - steadySinceNanos >= STEADY_NANOS;
     }
 
     void forget() {
