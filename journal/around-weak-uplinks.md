@@ -37,7 +37,9 @@ Three minutes of the leaves' counters, at four readings a second, were replayed 
 | **For 2 s, within 15%** | 0 | 2 s |
 
 The rule was chosen on that one trace. The capacity behind large fetches' weights and the NameNode's times of uplinks now falls only by such evidence too.
-It asks for two readings and not three, or one of 6 s, since a switch that refreshes its counters seldom would otherwise take minutes. With two readings always, `SteadyLoadTest` missed a weak link for a minute.
+It asks for two readings and not three, or for one where readings are 2 s or more apart. With two always, `SteadyLoadTest` missed a weak link for a minute, and with one of 6 s `SamplesTest` found it late.
+With one always, a sound link in the night below lost capacity: its counter had stood still once, and was then measured over 2 s.
+Bursts stay hidden where every reading is that long, so a sound link that drops packets in each still counts as weak.
 
 | | Before | After |
 |---|---|---|

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SamplesTest {
     private static final long RATE = 1_000_000_000;
@@ -40,6 +41,34 @@ class SamplesTest {
             if (millis > 3L * Math.max(1000, refreshMillis)) {
                 assertThat(links.get(0).capacity()).isBetween(0.21 * RATE, 0.29 * RATE);
             }
+        }
+    }
+
+    /** A counter that stands still for one reading is then measured over two seconds, in which the bursts do not show. */
+    @Test
+    void aSoundLinkThatPausesBetweenBurstsKeepsItsCapacity() {
+        expectWholeCapacityWithOnePauseIn(120);
+    }
+
+    @Test
+    @ExpectedToFail(value = "every span has a pause, and a steady mean rate", withExceptions = AssertionError.class)
+    void aSoundLinkThatPausesEveryFiveSecondsAndDropsInEveryBurstKeepsItsCapacity() {
+        expectWholeCapacityWithOnePauseIn(20);
+    }
+
+    private void expectWholeCapacityWithOnePauseIn(int period) {
+        Planner planner = new ClusterPlanner(
+                PlannerSettings.DEFAULT, Topology.uniform(2, 1, 1, new Rate(RATE), new Rate(RATE), 4000));
+        long bytes = 0;
+
+        for (long reading = 0; reading < 400; reading++) {
+            long nanos = reading * 250 * MILLI;
+            bytes += reading % period == 19 ? 0 : RATE / 40 * (1 + reading % 3);
+            List<Port> ports = List.of(new Port(true, bytes, bytes, 0));
+            planner.counted(new NodeId(NodeId.Role.LEAF, 0), samples.take(ports, nanos), nanos);
+
+            assertThat(planner.view(nanos).racks().get(0).up().get(0).capacity())
+                    .isEqualTo(RATE);
         }
     }
 

@@ -21,6 +21,9 @@ final class Ceiling {
     /** Of the latest readings in a row that had a queue, and about one rate. */
     private int steadyReadings;
 
+    /** Of the latest in a row that each covered {@link #STEADY_NANOS} or more. */
+    private long longReadings;
+
     private long steadySinceNanos;
     private double lowestRate;
     private double highestRate;
@@ -30,9 +33,9 @@ final class Ceiling {
         return bytesPerSecond;
     }
 
-    /** Whether it has had a queue and one rate for long enough, up to now. */
+    /** Whether it has had a queue and one rate for long enough, up to now. One reading will do only where all are long. */
     boolean isReachedNow() {
-        return steadyReadings > 0 && lastNanos - steadySinceNanos >= STEADY_NANOS;
+        return steadyReadings > (longReadings > 1 ? 0 : 1) && lastNanos - steadySinceNanos >= STEADY_NANOS;
     }
 
     void forget() {
@@ -45,6 +48,7 @@ final class Ceiling {
         if (!hasReading || nanos < 0 || bytes < lastBytes) {
             steadyReadings = 0;
         } else if (nanos > 0) {
+            longReadings = nanos >= STEADY_NANOS ? longReadings + 1 : 0;
             carried((double) (bytes - lastBytes) * 1e9 / (double) nanos, isQueued, sampledNanos);
         }
         hasReading = true;
