@@ -403,9 +403,8 @@ class MissingFilesIT extends OnHost {
     private void awaitLookUps() throws InterruptedException {
         Thread.sleep(LOOKED_UP_MILLIS);
         // On a busy machine, one may still be waiting for a core.
-        await().atMost(Duration.ofMinutes(1))
-                .pollDelay(Duration.ZERO)
-                .until(() -> !host.server().hasRunnableThread("shuffle-server|foreflow-hook-l"));
+        await().atMost(Duration.ofMinutes(1)).pollDelay(Duration.ZERO).until(() -> !host.server()
+                .hasRunnableThread("shuffle-server|foreflow-hook-l"));
     }
 
     /** Returns once the agent has heard of every block. */
