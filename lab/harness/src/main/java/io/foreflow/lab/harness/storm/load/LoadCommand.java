@@ -210,8 +210,10 @@ public final class LoadCommand implements Callable<Integer> {
 
     private Reply tally(Map<String, String> query) {
         long originNanos = StormQuery.number(query, "origin_ns");
+        // Adding up takes too long for a thread that keeps leases.
         outcome = all(group -> group.outcome(originNanos))
-                .thenApply(parts -> parts.stream().reduce(StormOutcome::plus).orElseThrow());
+                .thenApplyAsync(
+                        parts -> parts.stream().reduce(StormOutcome::plus).orElseThrow());
         return Reply.json(true);
     }
 

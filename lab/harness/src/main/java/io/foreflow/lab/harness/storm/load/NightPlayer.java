@@ -114,11 +114,19 @@ final class NightPlayer {
         for (; turns * ROUND_NANOS / hosts.size() <= nightNanos; turns++) {
             hosts.get((int) (turns % hosts.size())).takeTurn(nowNanos);
         }
+        passHeardReducers(nightNanos);
         long wakeNanos = nightNanos + LagProbe.TICK_NANOS;
         for (int reducer = nextReducer; dueNanos(reducer) < wakeNanos; reducer++) {
             wakeNanos = byHost.containsKey(score.night.start(reducer).host()) ? dueNanos(reducer) : wakeNanos;
         }
         loop.schedule(this::play, wakeNanos - score.nightNanos(System.nanoTime()), TimeUnit.NANOSECONDS);
+    }
+
+    /** It keeps up with the night, since going through all at its end would hold this thread up until leases lapsed. */
+    private void passHeardReducers(long beforeNanos) {
+        while (dueNanos(firstUnheard) < beforeNanos && score.isHeardByAll(firstUnheard)) {
+            firstUnheard++;
+        }
     }
 
     /** No reducer starts from this time of the night on. */
@@ -128,9 +136,7 @@ final class NightPlayer {
 
     /** Whether the night has ended, and every reducer is placed and acknowledged at these hosts. */
     boolean isSettled() {
-        while (dueNanos(firstUnheard) < endNanos && score.isHeardByAll(firstUnheard)) {
-            firstUnheard++;
-        }
+        passHeardReducers(endNanos);
         return dueNanos(firstUnheard) >= endNanos
                 && hosts.stream().allMatch(NightHost::isAnswered)
                 && racks.values().stream().allMatch(NightRack::isAnswered);
