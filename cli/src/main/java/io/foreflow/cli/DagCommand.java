@@ -1,6 +1,7 @@
 package io.foreflow.cli;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.common.JsonOption;
 import io.foreflow.controller.planner.jobs.ScheduledTask;
 import java.io.IOException;
 import java.util.List;

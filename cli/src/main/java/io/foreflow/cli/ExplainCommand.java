@@ -3,6 +3,7 @@ package io.foreflow.cli;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.model.Names;
 import io.foreflow.controller.watch.ShuffleStory;
 import io.foreflow.eventlogs.MapStages;

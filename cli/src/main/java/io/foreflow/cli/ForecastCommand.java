@@ -3,6 +3,7 @@ package io.foreflow.cli;
 import static io.foreflow.cli.ClockTimes.moment;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.common.JsonOption;
 import io.foreflow.controller.planner.jobs.Forecast;
 import java.io.IOException;
 import java.util.concurrent.Callable;

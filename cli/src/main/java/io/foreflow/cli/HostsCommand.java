@@ -1,7 +1,9 @@
 package io.foreflow.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.protobuf.ByteString;
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.protocol.roster.Roster;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code foreflow hosts}. */
@@ -63,6 +66,26 @@ final class HostsCommand implements Callable<Integer> {
         }
     }
 
+    private record Host(int number, String name, String address, String state, String since, String rack) {
+        static Host of(Member member) {
+            return new Host(
+                    member.getNumber(),
+                    member.getName(),
+                    member.getAddress(),
+                    Scalars.format(member.getState()),
+                    Instant.ofEpochSecond(member.getSinceSeconds()).toString(),
+                    member.getRackName());
+        }
+    }
+
+    /** The last two say what this command's own order has done. */
+    private record Report(
+            List<Host> hosts,
+            List<String> otherNamesShutOut,
+            List<String> retiredWithoutNumber,
+            List<String> otherKeysRefused,
+            boolean tokensRevoked) {}
+
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agents' settings.")
     private Path file;
 
@@ -76,8 +99,11 @@ final class HostsCommand implements Callable<Integer> {
     @ArgGroup
     private Change change = new Change();
 
+    @Mixin
+    private JsonOption json = new JsonOption();
+
     @Override
-    public Integer call() {
+    public Integer call() throws JsonProcessingException {
         SettingsFile<AgentConfig> settings = SettingsFile.read(file, AgentConfig.class);
         if (settings.value().join().isEmpty()) {
             throw settings.errorAt("this cluster's hosts are in its topology file", "topology");
@@ -88,20 +114,6 @@ final class HostsCommand implements Callable<Integer> {
                 .build();
         Roster roster = RosterClient.askAsOperator(settings.value().controllers(), certificates, order);
         List<Member> members = roster.members();
-        int width = members.stream()
-                .mapToInt(member -> member.getName().length())
-                .max()
-                .orElse(0);
-        String row = "%-6s  %-" + Math.max(4, width) + "s  %-15s  %-8s  %-20s  %s%n";
-        System.out.printf(row, "NUMBER", "HOST", "ADDRESS", "STATE", "SINCE", "RACK");
-        members.forEach(member -> System.out.printf(
-                row,
-                member.getNumber(),
-                member.getName(),
-                member.getAddress(),
-                Scalars.format(member.getState()),
-                Instant.ofEpochSecond(member.getSinceSeconds()),
-                member.getRackName()));
         List<String> unlisted = roster.standingRevocations()
                 .map(Revocation::getName)
                 .filter(name -> members.stream()
@@ -109,21 +121,18 @@ final class HostsCommand implements Callable<Integer> {
                                 member.getName().equalsIgnoreCase(name) && member.getState() == Member.State.SHUT_OUT))
                 .distinct()
                 .toList();
-        if (!unlisted.isEmpty()) {
-            System.out.println("\nThese names are shut out too: " + String.join(", ", unlisted));
+        boolean revokesTokens = order.hasShutOut() || order.hasVoidTokens();
+        Report report = new Report(
+                members.stream().map(Host::of).toList(),
+                unlisted,
+                roster.numberless().map(Member::getName).distinct().toList(),
+                order.hasShutOut() ? othersRefusedWith(order.getShutOut(), roster) : List.of(),
+                revokesTokens);
+        if (!json.printIfWanted(report)) {
+            print(report, order.getShutOut());
         }
-        List<String> numberless =
-                roster.numberless().map(Member::getName).distinct().toList();
-        if (!numberless.isEmpty()) {
-            System.out.println(
-                    "\nThese are retired too, and their numbers have gone to others: " + String.join(", ", numberless));
-        }
-        if (order.hasShutOut()) {
-            reportOtherKeys(order.getShutOut(), roster);
-        }
-        if (order.hasShutOut() || order.hasVoidTokens()) {
+        if (revokesTokens) {
             tokenRevocations.hear(roster.policy().getTokenRevocation());
-            System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");
         }
         if (unlisted.contains(order.getShutOut())
                 && roster.predecessors().map(Member::getName).noneMatch(order.getShutOut()::equalsIgnoreCase)) {
@@ -136,22 +145,44 @@ final class HostsCommand implements Callable<Integer> {
     }
 
     /** The shut-out is the policy's last change, and the entries that have lost their keys by it have its version. */
-    private static void reportOtherKeys(String shutOut, Roster after) {
+    private static List<String> othersRefusedWith(String shutOut, Roster after) {
         ClusterPolicy policy = after.policy();
         List<ByteString> revoked = policy.getRevocationsList().stream()
                 .filter(revocation -> revocation.getTokenRevocation() == policy.getTokenRevocation())
                 .flatMap(revocation -> revocation.getKeyDigestsList().stream())
                 .toList();
-        List<String> others = Stream.concat(
+        return Stream.concat(
                         after.members().stream().filter(member -> member.getVersion() == policy.getVersion()),
                         after.predecessors().filter(member -> revoked.contains(member.getKeyDigest())))
                 .map(Member::getName)
                 .filter(name -> !name.equalsIgnoreCase(shutOut))
                 .distinct()
                 .toList();
-        if (!others.isEmpty()) {
-            System.out.println("\nThe keys of these hosts are refused too, since " + shutOut
-                    + " held them or their certificate: " + String.join(", ", others));
+    }
+
+    private static void print(Report report, String shutOut) {
+        int width = report.hosts().stream()
+                .mapToInt(host -> host.name().length())
+                .max()
+                .orElse(0);
+        String row = "%-6s  %-" + Math.max(4, width) + "s  %-15s  %-8s  %-20s  %s%n";
+        System.out.printf(row, "NUMBER", "HOST", "ADDRESS", "STATE", "SINCE", "RACK");
+        report.hosts()
+                .forEach(host -> System.out.printf(
+                        row, host.number(), host.name(), host.address(), host.state(), host.since(), host.rack()));
+        printNames("These names are shut out too: ", report.otherNamesShutOut());
+        printNames("These are retired too, and their numbers have gone to others: ", report.retiredWithoutNumber());
+        printNames(
+                "The keys of these hosts are refused too, since " + shutOut + " held them or their certificate: ",
+                report.otherKeysRefused());
+        if (report.tokensRevoked()) {
+            System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");
+        }
+    }
+
+    private static void printNames(String heading, List<String> names) {
+        if (!names.isEmpty()) {
+            System.out.println("\n" + heading + String.join(", ", names));
         }
     }
 }

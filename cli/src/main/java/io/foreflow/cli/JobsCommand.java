@@ -1,6 +1,7 @@
 package io.foreflow.cli;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.planner.jobs.LearntJob;
 import java.io.IOException;

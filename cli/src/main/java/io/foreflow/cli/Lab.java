@@ -1,6 +1,7 @@
 package io.foreflow.cli;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.settings.Address;
 import io.foreflow.lab.checker.CheckCommand;
 import io.foreflow.lab.emulator.host.HardwareCommand;
@@ -44,11 +45,11 @@ final class Lab {
     }
 
     /** Returns whether all its nodes are healthy. */
-    boolean showStatus() throws IOException, InterruptedException {
+    boolean showStatus(JsonOption json) throws IOException, InterruptedException {
         if (!IS_PRESENT) {
             throw new BadInputException("name an agent's settings with --config");
         }
-        return LabStatus.show(LabDirectory.at(state));
+        return LabStatus.show(LabDirectory.at(state), json);
     }
 
     static List<Class<?>> commands() {

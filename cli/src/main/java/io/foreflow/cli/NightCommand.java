@@ -4,6 +4,7 @@ import static io.foreflow.cli.ClockTimes.moment;
 import static io.foreflow.cli.ClockTimes.span;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.common.JsonOption;
 import io.foreflow.controller.planner.jobs.NightReport;
 import io.foreflow.controller.planner.jobs.NightReport.Run;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.foreflow.common.Json;
+import io.foreflow.common.JsonOption;
 import io.foreflow.controller.planner.jobs.PriorityChange;
 import java.io.IOException;
 import java.net.URLEncoder;

@@ -2,6 +2,7 @@ package io.foreflow.cli;
 
 import io.foreflow.agent.admin.FleetStatus;
 import io.foreflow.agent.admin.Targets;
+import io.foreflow.common.JsonOption;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,11 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     private Lab lab;
 
+    @Mixin
+    private JsonOption json = new JsonOption();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return (agents == null ? lab.showStatus() : FleetStatus.show(agents)) ? 0 : 1;
+        return (agents == null ? lab.showStatus(json) : FleetStatus.show(agents, json)) ? 0 : 1;
     }
 }

@@ -32,6 +32,7 @@ class UpIT {
     void saysSoWhenNothingIsUp() throws IOException {
         assertThat(run("status"))
                 .isEqualTo(new FrameworkLab.Ended(1, "No cluster is up. Start one with 'foreflow up'.\n"));
+        assertThat(run("status", "--json")).isEqualTo(new FrameworkLab.Ended(1, "{\"healthy\":false,\"nodes\":[]}\n"));
         assertThat(run("down").status()).isZero();
         assertThat(run("up", "--policy", "varys").status()).isEqualTo(2);
     }

@@ -1,6 +1,8 @@
 package io.foreflow.agent.admin;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.StatusClient;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code foreflow status} says of a real cluster. It asks the agents themselves, so it needs no controller. */
 public final class FleetStatus {
@@ -20,16 +23,37 @@ public final class FleetStatus {
             "pass_through_bytes", "passed through",
             "unlabelled_bytes", "not matched to a file"));
 
+    /** @param status the agent's whole {@code /api/status}, if it has answered */
+    private record Host(
+            String name,
+            boolean healthy,
+            List<String> problems,
+            @Nullable JsonNode status) {
+        static Host of(RemoteAgent agent, HostHealth health) {
+            JsonNode status = health.status().isMissingNode() ? null : health.status();
+            return new Host(agent.name(), health.problems().isEmpty(), health.problems(), status);
+        }
+    }
+
+    private record Report(boolean healthy, List<Host> hosts) {}
+
     private FleetStatus() {}
 
     /** Prints a line for each agent, and returns whether all are healthy. */
-    public static boolean show(Targets targets) throws InterruptedException {
+    public static boolean show(Targets targets, JsonOption json) throws InterruptedException, JsonProcessingException {
         try (StatusClient client = targets.newClient()) {
             List<RemoteAgent> agents = targets.resolve(client);
             List<HostHealth> answers = RemoteAgent.askEach(agents, RemoteAgent::health);
+            List<Host> hosts = IntStream.range(0, agents.size())
+                    .mapToObj(i -> Host.of(agents.get(i), answers.get(i)))
+                    .toList();
+            long healthy = hosts.stream().filter(Host::healthy).count();
+            Report report = new Report(healthy == hosts.size(), hosts);
+            if (json.printIfWanted(report)) {
+                return report.healthy();
+            }
             List<List<String>> rows = new ArrayList<>();
             rows.add(List.of("HOST", "MODE", "VERSION", "HOOKS", "GUIDED BY", "SERVED", "UNMANAGED", "HEALTH"));
-            int healthy = 0;
             Map<String, JsonNode> answered = new LinkedHashMap<>();
             for (int i = 0; i < agents.size(); i++) {
                 JsonNode status = answers.get(i).status();
@@ -37,7 +61,6 @@ public final class FleetStatus {
                     answered.put(agents.get(i).name(), status);
                 }
                 String health = answers.get(i).describe();
-                healthy += health.isEmpty() ? 1 : 0;
                 JsonNode session = status.at("/control/session");
                 long bytes = status.path("traffic")
                         .valueStream()
@@ -65,7 +88,7 @@ public final class FleetStatus {
                 }
             }
             printUnsteeredTasks(answers);
-            return healthy == agents.size();
+            return report.healthy();
         }
     }
 

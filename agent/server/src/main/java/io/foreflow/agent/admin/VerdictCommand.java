@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.foreflow.agent.measure.Observation;
 import io.foreflow.common.Json;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
 import java.util.LinkedHashMap;
@@ -16,8 +17,14 @@ import picocli.CommandLine.Mixin;
 /** {@code foreflow verdict}. */
 @Command(name = "verdict", description = "Say from what agents measured in observe mode whether Foreflow can help.")
 public final class VerdictCommand implements Callable<Integer> {
+    /** @param hosts what each agent has measured, by its host's name */
+    private record Report(List<String> sentences, Map<String, Observation.Summary> hosts) {}
+
     @Mixin
     private Targets targets;
+
+    @Mixin
+    private JsonOption json = new JsonOption();
 
     @Override
     public Integer call() throws InterruptedException, JsonProcessingException {
@@ -38,7 +45,10 @@ public final class VerdictCommand implements Callable<Integer> {
                     agents.get(i).report(Reply.text(503, why + ", so it is left out"));
                 }
             }
-            Verdict.of(byHost).forEach(System.out::println);
+            Report report = new Report(Verdict.of(byHost), byHost);
+            if (!json.printIfWanted(report)) {
+                report.sentences().forEach(System.out::println);
+            }
             return byHost.size() == agents.size() ? 0 : 1;
         }
     }

@@ -1,5 +1,6 @@
 package io.foreflow.agent.doctor;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.foreflow.agent.conf.FrameworkConf;
@@ -8,6 +9,7 @@ import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.SettingsFile;
@@ -16,6 +18,7 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code foreflow doctor}. */
@@ -30,11 +33,16 @@ public final class DoctorCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
     private Path file;
 
+    @Mixin
+    private JsonOption json = new JsonOption();
+
     @Override
-    public Integer call() {
+    public Integer call() throws JsonProcessingException {
         Findings findings =
                 examine(SettingsFile.read(file, AgentConfig.class).value(), FileChecks.Kernel.RUNNING, Instant.now());
-        findings.all().forEach(finding -> System.out.printf("%-4s  %s%n", finding.level(), finding.text()));
+        if (!json.printIfWanted(findings.all())) {
+            findings.all().forEach(finding -> System.out.printf("%-4s  %s%n", finding.level(), finding.text()));
+        }
         return findings.all().stream().anyMatch(finding -> finding.level() == Level.FAIL) ? 1 : 0;
     }
 

@@ -2,7 +2,11 @@ package io.foreflow.agent.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.agent.doctor.DoctorCommand;
 import io.foreflow.agent.server.HostFiles;
+import io.foreflow.common.Json;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
@@ -53,7 +57,7 @@ class CommandsTest {
     }
 
     @Test
-    void noAnswerIsNotTakenForNoProblem() throws InterruptedException {
+    void noAnswerIsNotTakenForNoProblem() throws IOException, InterruptedException {
         listen();
         assertThat(status()).isTrue();
         agent.json("/api/problems", never -> {}, List::of);
@@ -61,7 +65,7 @@ class CommandsTest {
     }
 
     @Test
-    void anotherHostsAgentIsLeftAlone() throws InterruptedException {
+    void anotherHostsAgentIsLeftAlone() throws IOException, InterruptedException {
         listen();
         number = 1;
         assertThat(status()).isFalse();
@@ -114,7 +118,7 @@ class CommandsTest {
 
     @Test
     @StdIo
-    void longCellsStayUnderTheirHeadings(StdOut said) throws InterruptedException {
+    void longCellsStayUnderTheirHeadings(StdOut said) throws IOException, InterruptedException {
         agent.json(
                 "/api/status",
                 Runnable::run,
@@ -135,6 +139,53 @@ class CommandsTest {
         assertThat(lines[1].substring(lines[0].indexOf("HEALTH"))).isEqualTo("ok");
     }
 
+    @Test
+    @StdIo
+    void statusInJsonGivesEachHostsProblemsAndNothingElse(StdOut said) throws IOException, InterruptedException {
+        assertThat(status("--json")).isFalse();
+        listen();
+        assertThat(status("--json")).isTrue();
+
+        assertThat(said.capturedLines()).hasSize(2);
+        JsonNode silent = Json.MAPPER.readTree(said.capturedLines()[0]);
+        assertThat(silent.path("healthy").asBoolean(true)).isFalse();
+        assertThat(silent.at("/hosts/0/problems/0").asText()).startsWith("does not answer");
+        assertThat(said.capturedLines()[1])
+                .isEqualTo(
+                        "{'healthy':true,'hosts':[{'name':'host 0','healthy':true,'problems':[],'status':{'host':0}}]}"
+                                .replace('\'', '"'));
+    }
+
+    @Test
+    @StdIo
+    void verdictInJsonEndsWithTheVerdictThoughAnAgentIsSilent(StdOut said) throws IOException {
+        assertThat(new CommandLine(new VerdictCommand()).execute("--json", "--config", config.toString()))
+                .isOne();
+
+        assertThat(said.capturedLines()).hasSize(1);
+        assertThat(Json.MAPPER
+                        .readTree(said.capturedString())
+                        .path("sentences")
+                        .valueStream()
+                        .map(JsonNode::asText))
+                .last()
+                .asString()
+                .startsWith("Verdict: none yet");
+    }
+
+    @Test
+    @StdIo
+    void doctorInJsonGivesEachFindingWithItsLevel(StdOut said) throws IOException {
+        int exitStatus = new CommandLine(new DoctorCommand()).execute("--json", "--config", config.toString());
+
+        assertThat(said.capturedLines()).hasSize(1);
+        JsonNode findings = Json.MAPPER.readTree(said.capturedString());
+        assertThat(findings)
+                .isNotEmpty()
+                .allMatch(finding -> finding.hasNonNull("level") && finding.hasNonNull("text"));
+        assertThat(exitStatus).isEqualTo(findings.findValuesAsText("level").contains("FAIL") ? 1 : 0);
+    }
+
     private int verdict() {
         return new CommandLine(new VerdictCommand()).execute("--config", config.toString());
     }
@@ -146,8 +197,10 @@ class CommandsTest {
                 Optional.of(host.directory.resolve("state/admin.token")));
     }
 
-    private boolean status() throws InterruptedException {
-        return FleetStatus.show(CommandLine.populateCommand(new Targets(), "--config", config.toString()));
+    private boolean status(String... options) throws IOException, InterruptedException {
+        return FleetStatus.show(
+                CommandLine.populateCommand(new Targets(), "--config", config.toString()),
+                CommandLine.populateCommand(new JsonOption(), options));
     }
 
     private int setMode(String... more) {

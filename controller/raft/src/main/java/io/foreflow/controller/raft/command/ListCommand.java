@@ -1,5 +1,7 @@
 package io.foreflow.controller.raft.command;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.raft.net.OperatorClient;
 import io.foreflow.wire.replica.Hello;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -16,6 +19,10 @@ import picocli.CommandLine.Spec;
 /** {@code foreflow replica list}. */
 @Command(name = "list", description = "Print how each replica stands. Exits with 1 if none leads.")
 final class ListCommand implements Callable<Integer> {
+    /** @param role none if it does not answer */
+    private record Replica(
+            int replica, String address, @Nullable String role, String state) {}
+
     @Spec
     private CommandSpec spec;
 
@@ -34,10 +41,14 @@ final class ListCommand implements Callable<Integer> {
         return answer.getStanding().getRole().equals("leader");
     }
 
+    @Mixin
+    private JsonOption json = new JsonOption();
+
     @Override
-    public Integer call() {
+    public Integer call() throws JsonProcessingException {
         PrintWriter out = spec.commandLine().getOut();
         List<Hello> answers = new ArrayList<>();
+        List<Replica> replicas = new ArrayList<>();
         try (OperatorClient client = cluster.connect()) {
             for (int place = 0; place < cluster.peers().size(); place++) {
                 Address address = cluster.peers().get(place);
@@ -48,8 +59,12 @@ final class ListCommand implements Callable<Integer> {
                     remark.append(" (--peers has it in place " + place + ")");
                 }
                 answer.ifPresent(answers::add);
-                out.println(replica + "  " + address + "  " + describe(answer) + remark);
+                String role = answer.map(hello -> hello.getStanding().getRole()).orElse(null);
+                replicas.add(new Replica(replica, address.toString(), role, describe(answer) + remark));
             }
+        }
+        if (!json.printIfWanted(replicas)) {
+            replicas.forEach(each -> out.println(each.replica() + "  " + each.address() + "  " + each.state()));
         }
         if (answers.isEmpty() && !cluster.hasCertificates()) {
             spec.commandLine().getErr().println("If the cluster uses TLS, give --certs.");

@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.framework;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.JsonOption;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Size;
 import io.foreflow.lab.harness.cluster.LabCluster;
@@ -14,40 +15,61 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code foreflow status} says of the cluster that {@code foreflow up} keeps. */
 public final class LabStatus {
+    /** @param status the node's whole {@code /api/status}, if it has answered */
+    private record Answer(String name, @Nullable JsonNode status) {}
+
+    private record Report(boolean healthy, List<Answer> nodes) {}
+
     private LabStatus() {}
 
     /** Returns whether there is a cluster, and every node of it answers. */
-    public static boolean show(LabDirectory state) throws IOException {
+    public static boolean show(LabDirectory state, JsonOption json) throws IOException {
         if (state.keeper().isEmpty()) {
-            System.out.println("No cluster is up. Start one with 'foreflow up'.");
-            return false;
+            return showNoNodes("No cluster is up. Start one with 'foreflow up'.", json);
         }
         // Most of this command's time is spent loading the JSON and network libraries, so they load side by side.
         CompletableFuture<Statuses> opening = CompletableFuture.supplyAsync(() -> new Statuses(Network.PLAIN));
         Optional<LabDirectory.Description> description = state.description();
         try (Statuses statuses = opening.join()) {
             if (description.isEmpty()) {
-                System.out.println("The cluster is starting.");
-                return false;
+                return showNoNodes("The cluster is starting.", json);
             }
-            return show(description.get(), statuses);
+            return show(description.get(), statuses, json);
         }
     }
 
-    private static boolean show(LabDirectory.Description cluster, Statuses statuses) {
+    private static boolean showNoNodes(String why, JsonOption json) throws IOException {
+        if (!json.printIfWanted(new Report(false, List.of()))) {
+            System.out.println(why);
+        }
+        return false;
+    }
+
+    private static boolean show(LabDirectory.Description cluster, Statuses statuses, JsonOption json)
+            throws IOException {
         List<CompletableFuture<JsonNode>> answers = cluster.nodes().stream()
                 .map(member -> statuses.of(new Node(member.name(), member.kind(), Map.of(), member.status())))
                 .toList();
+        List<Answer> nodes = IntStream.range(0, answers.size())
+                .mapToObj(i -> {
+                    JsonNode status = answers.get(i).join();
+                    return new Answer(cluster.nodes().get(i).name(), status.isMissingNode() ? null : status);
+                })
+                .toList();
+        boolean allAnswer = nodes.stream().allMatch(node -> node.status() != null);
+        if (json.printIfWanted(new Report(allAnswer, nodes))) {
+            return allAnswer;
+        }
         System.out.println(cluster.title() + "\n");
-        boolean allAnswer = true;
         Set<String> blindSpots = new LinkedHashSet<>();
         for (int i = 0; i < answers.size(); i++) {
             LabDirectory.Member member = cluster.nodes().get(i);
             JsonNode status = answers.get(i).join();
-            allAnswer &= !status.isMissingNode();
             String summary = status.isMissingNode() ? "DOES NOT ANSWER" : summary(member.kind(), status);
             System.out.printf("%-12s %-24s %s%n", member.name(), "http://" + member.status(), summary);
             blindSpots.addAll(blindSpots(member.name(), status.path("sight")));

@@ -1,16 +1,15 @@
-package io.foreflow.cli;
+package io.foreflow.common;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.foreflow.common.Json;
 import picocli.CommandLine.Option;
 
 /** A report's {@code --json}, as a picocli mixin. */
-final class JsonOption {
+public final class JsonOption {
     @Option(names = "--json", description = "Print the whole report as one line of JSON, for scripts.")
     private boolean isWanted;
 
     /** Returns false, and prints nothing, if the user wants the report in words. */
-    boolean printIfWanted(Object report) throws JsonProcessingException {
+    public boolean printIfWanted(Object report) throws JsonProcessingException {
         if (isWanted) {
             System.out.println(Json.MAPPER.writeValueAsString(report));
         }
