@@ -1,14 +1,14 @@
-# What `foreflow demo` runs, and the cluster that `foreflow up` starts.
+# What `foreflow demo` runs. See docs/lab/demos.md.
 #
-# Spark reads one block at a time on each connection, so a disk passes its knee of four streams only if more than
-# four other executors fetch from it: hence eight hosts. Each executor has reduce_slots cores.
-# A job's name says what it is: a sort, a SQL join, or else a grouping. See docs/lab/demos.md.
+# One disk of nine is slow, and Foreflow is not told. The first job's reads show it, so the later jobs can avoid it.
+# The scale keeps the real bytes few, so that the emulated disks set the pace, and not a laptop's cores.
+# A job's name says what it is: a sort, a SQL join, or else a grouping. Each executor has reduce_slots cores.
 name: demo
-scale: 48
-cluster: {racks: 2, hosts_per_rack: 4, spines: 2, disks_per_host: 1, reduce_slots: 4}
+scale: 512
+cluster: {racks: 1, hosts_per_rack: 3, spines: 1, disks_per_host: 3, reduce_slots: 2}
 jobs:
-  - {name: sort, maps: 24, reducers: 32, shuffle: 7GB}
-  - {name: skewed-join, maps: 16, reducers: 24, shuffle: 3GB, partition_skew: 1}
-  - {name: group, maps: 16, reducers: 16, shuffle: 2GB, partition_skew: 0.3}
-  # 12,000 blocks of 60 kB, where seeks are the limit. It runs alone, so that its own time can be compared.
-  - {name: small-blocks, maps: 64, reducers: 192, shuffle: 700MB, after: [sort, skewed-join, group]}
+  - {name: group, maps: 72, reducers: 12, shuffle: 5GB}
+  - {name: sort, maps: 72, reducers: 12, shuffle: 5GB, after: [group]}
+  - {name: regroup, maps: 72, reducers: 12, shuffle: 5GB, after: [sort]}
+events:
+  - {at: 0s, disk: rack0/host1/disk2, capacity: 10%}

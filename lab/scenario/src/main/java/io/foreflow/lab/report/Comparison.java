@@ -13,6 +13,15 @@ import java.util.Optional;
 public final class Comparison {
     private static final String ROW = "%-16s %10s %9s %9s %9s %10s %10s %10s%n";
 
+    private static final String LEGEND = """
+            policy     stock is the framework alone, and local adds a first-come queue at each disk
+            makespan   the time until the last job ended
+            vs         how many times sooner that was than under the other policy
+            of bound   the makespan over the least that the hardware allows, where that is known
+            mean, p95  the mean and the 95th percentile of the jobs' times
+            verified   the shuffled bytes that arrived and were checked
+            """;
+
     private Comparison() {}
 
     /** A policy may have several runs. Returns the exit status: 0 if every run succeeded, and otherwise 1. */
@@ -46,7 +55,7 @@ public final class Comparison {
                     run.succeeded() ? seconds(run.jobP95S()) : "-",
                     new Size(run.delivery().bytesVerified()).rounded()));
         }
-        text.append('\n');
+        text.append('\n').append(LEGEND).append('\n');
         runs.forEach(run -> remarks(run).forEach(remark -> text.append(run.policy() + ": " + remark + "\n")));
         return text.toString();
     }
@@ -56,9 +65,14 @@ public final class Comparison {
         if (run.prediction().predictedShare() > 0) {
             remarks.add(String.format(
                     Locale.ROOT,
-                    "predicted %.0f%% of large fetches' bytes with %.0f%% precision, and placed %.0f%%",
+                    "predicted %.0f%% of large fetches' bytes with %.0f%% precision",
                     100 * run.prediction().predictedShare(),
-                    100 * run.prediction().predictedPrecision(),
+                    100 * run.prediction().predictedPrecision()));
+        }
+        if (run.placement().placedShare() > 0) {
+            remarks.add(String.format(
+                    Locale.ROOT,
+                    "chose the network path of %.0f%% of large fetches' bytes",
                     100 * run.placement().placedShare()));
         }
         Number beyondFirst = run.counts().get("predicted_share_beyond_first_requests");

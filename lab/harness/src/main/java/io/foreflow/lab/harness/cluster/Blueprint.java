@@ -228,6 +228,9 @@ public final class Blueprint {
         settings.put("hook", layout.hooks(host));
         settings.put("framework", framework(host));
         settings.put("scheduler", Presets.scaledDown(scheduler(), scale));
+        if (policy != Policy.FOREFLOW) {
+            settings.put("steer", List.of());
+        }
         settings.put("controllers", controllersFrom(id, "listen"));
         settings.put("relay", relay(id));
         settings.put("cache", local(host, "cache"));

@@ -15,6 +15,7 @@ import io.foreflow.lab.report.OutputFolder;
 import io.foreflow.lab.report.ReportFiles;
 import io.foreflow.lab.report.Rounds;
 import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.report.SlowDiskReads;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.RunOptions;
 import io.foreflow.lab.scenario.Scenario;
@@ -55,7 +56,7 @@ public final class DemoCommand implements Callable<Integer> {
         if (rounds < 1) {
             throw new BadInputException("--repeat: must be at least 1");
         }
-        Scenario scenario = run.read(options.file());
+        Scenario scenario = run.read(options.fileOr(RealFramework::demoScenario));
         run.policies().forEach(Blueprint::requireRunnable);
         if (fabric.needsOwnNetwork()) {
             return fabric.runInOwnNetwork();
@@ -84,7 +85,9 @@ public final class DemoCommand implements Callable<Integer> {
             System.err.println("foreflow: the demo broke off: " + e.getMessage());
             return 1;
         }
-        System.out.print(new Rounds(reports).jobTable());
+        Rounds results = new Rounds(reports);
+        System.out.print("\nHow long each job took:\n" + results.jobTable());
+        System.out.print(new SlowDiskReads(scenario, results).tables());
         return Comparison.publish(
                 scenario.name() + " on " + options.framework(), Optional.of(scenario), reports, run.out(), System.out);
     }

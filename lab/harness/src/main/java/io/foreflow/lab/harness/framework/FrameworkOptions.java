@@ -9,6 +9,7 @@ import io.foreflow.lab.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -21,7 +22,8 @@ final class FrameworkOptions {
     @Parameters(
             arity = "0..1",
             paramLabel = "FILE",
-            description = "A scenario. Default: scenarios/demo-FRAMEWORK.yaml.")
+            description =
+                    "A scenario. Default: scenarios/demo-FRAMEWORK.yaml, but scenarios/spark-crowded-disks.yaml for Spark's 'up'.")
     private @Nullable Path file;
 
     @Option(
@@ -40,15 +42,15 @@ final class FrameworkOptions {
         return framework;
     }
 
-    Path file() {
-        return file == null ? framework.demoScenario() : file;
+    Path fileOr(Function<RealFramework, Path> shipped) {
+        return file == null ? shipped.apply(framework) : file;
     }
 
     HostLayout layOut(Sandbox sandbox, Scenario scenario) {
         int hosts = scenario.cluster().hosts();
         long availableBytes = Machine.availableMemoryBytes();
         if (hosts * HOST_MEMORY_BYTES > availableBytes) {
-            throw new BadInputException(file() + ": " + hosts + " hosts of real " + framework + " need about "
+            throw new BadInputException(hosts + " hosts of real " + framework + " need about "
                     + new Size(hosts * HOST_MEMORY_BYTES).rounded() + " of memory, and this machine has "
                     + new Size(availableBytes).rounded() + " free; use fewer hosts");
         }

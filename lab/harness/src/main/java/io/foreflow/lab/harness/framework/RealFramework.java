@@ -38,6 +38,11 @@ public enum RealFramework {
         return Jvm.home().resolve("scenarios/demo-" + this + ".yaml");
     }
 
+    /** The disks of Spark's demo are too slow for a user's own jobs. */
+    Path upScenario() {
+        return this == SPARK ? Jvm.home().resolve("scenarios/spark-crowded-disks.yaml") : demoScenario();
+    }
+
     @Override
     public String toString() {
         return Scalars.format(this);

@@ -52,7 +52,7 @@ public final class UpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Scenario scenario = Scenario.read(options.file());
+        Scenario scenario = Scenario.read(options.fileOr(RealFramework::upScenario));
         Policy policy = Blueprint.requireRunnable(policy());
         return foreground ? keep(scenario, policy) : detach();
     }

@@ -2,6 +2,7 @@ package io.foreflow.lab.harness.framework.spark;
 
 import static io.foreflow.lab.harness.framework.HomeFiles.LOOPBACK;
 
+import io.foreflow.hook.protocol.TaskHooks;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.framework.HomeFiles;
 import io.foreflow.lab.harness.launch.Jvm;
@@ -106,7 +107,9 @@ final class SparkHome {
     Jvm on(int host, String mainClass) {
         String hostsFile = "hosts-" + layout.name(host);
         Jvm jvm = jvm(mainClass, hostsFile, layout.name(host), layout.address(host));
-        String[] serving = layout.serverOptions(host).toJvm();
+        String[] serving = Stream.concat(
+                        Stream.of(layout.serverOptions(host).toJvm()), Stream.of("-D" + TaskHooks.PROPERTY + "=true"))
+                .toArray(String[]::new);
         return usesShuffleService(settings)
                 ? jvm.options(serving)
                 : jvm.environment(
