@@ -59,7 +59,9 @@ public final class DiskReadings {
 
     public void observed(int host, List<DiskState> disks) {
         mostOfOneHost = Math.max(mostOfOneHost, disks.size());
-        for (int disk = 0; disk < Math.max(disks.size(), numbersOf(host).size()); disk++) {
+        // With this in the loop's condition, Java 17 once in a run stalled there. See journal/ten-thousand-hosts.md.
+        int count = Math.max(disks.size(), numbersOf(host).size());
+        for (int disk = 0; disk < count; disk++) {
             int number = numberOf(host, disk);
             DiskState state = disk < disks.size() ? disks.get(disk) : DiskState.getDefaultInstance();
             long rate = Math.max(0, state.getBytesPerSecond());
