@@ -9,8 +9,9 @@ At 5,000 hosts a leader's heap filled, and at 10,000 no agent kept a lease. [The
 | With a larger heap, and shuffles ranked on a thread of their own, does a leader keep 10,000 leases? | **No, not on one machine with its load.** It keeps office through 21 storms on 5.3 cores, but there were 575,000 lapses |
 | How long does a failover with 50 million live transfers take? | Nine tenths of the hosts had a session after 0.8 s, and the last after 2.9. Nothing was lost, and there was one election |
 | Does twice the load move leadership? | Not at 5,000 hosts. It was not tried at 10,000 |
+| Now that a silent ordering thread ends leases, are 2,400 and 5,000 hosts served as before? What is the largest size with a valid run, and what limits it? | They are. 5,000 is valid in three runs of four, and 7,500 in one of three. [The load generator was the limit](#the-load-generators-own-lapses), and beyond that the machine is |
 
-[The manual](../docs/performance/storm.md) has the runs. Only those of 2,400 hosts were valid.
+[The manual](../docs/performance/storm.md) has the latest runs. The figures below are of commit f3a12ef0, up to the load generator's own lapses.
 
 ## Where the time goes
 
@@ -82,7 +83,7 @@ Before it was brought back, the silences were timed for 10,000 hosts of 12 disks
 | One shuffle with 320,000 reducers | 304 | 77 | A pass over one shuffle's reducers |
 | 100,000 small shuffles | 809 | 135 | Picking the largest. That now gives signs too |
 
-By the wall clock, with no warm-up and two runnable threads for each core, silences reached 408 ms. So a leader that is short of cores can end leases by this thread, as by its planning thread. No large storm has been run since.
+By the wall clock, with no warm-up and two runnable threads for each core, silences reached 408 ms. So a leader that is short of cores can end leases by this thread, as by its planning thread. [Large storms showed one other way](#the-ordering-threads-silence).
 The thread's processor time would be a sign that needs no call in any loop, but an endless loop would give it too.
 
 The simulation runs both halves on one thread. With a thread for each, every safety check passed too, and three tests of timing did not. Two allow a second for agents to find restarted controllers, which their probes only just meet.
@@ -98,9 +99,54 @@ Three causes were found, and at 2,400 hosts there is no second lapse any more.
 
 At 5,000 hosts about 3,900 nodes still lapsed again, while the planning thread was late.
 
+## The load generator's own lapses
+
+[A patch](../experiments/ten-thousand-hosts) logged, twice a second, the lapses beside the lateness of each of the leader's threads and of the generator's, and could take a late thread's stack.
+At 5,000 hosts most lapses came while the leader was on time. Runs took turns only in part, on two machines, the first of which had 3 to about 30% of its time withheld.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| An idle-priority loop on each core, to keep it awake. Threads then queued for cores while half were idle | No loops | The leader waited for 3.4 cores. A reducer's p99 was 174 ms | 0.8 cores, and 28 ms. One run each |
+| Twenty threads parsed a plan at one instant, once for each rack, in code that still counted its branches. We infer that they fought over the counters | Parse it before the night | 8,414 and 16,105 lapses in the first 10 s | 3,607 and 8,938. Dropped |
+| The same | Racks share what is parsed | | 1,124, 252, 115 and 2,868 |
+| The same | And large excerpts take turns | | None in four runs |
+| At the night's end each thread went through all its reducers at once, 1.5 s after the kill | It keeps up as the night goes. Storms' results are also added up on another thread | 4,300 to 5,000 lapses in six runs of eight | None at that moment in six |
+
+The last row's lapses counted as a second lapse after the failover. They may also have been the 1,764 that a kill at 2,400 hosts once left unexplained, but so may [the three real causes](#the-second-lapse).
+In nine kills at 2,400 hosts, no node lapsed a second time before the night's end. At 5,000 that is so of two valid runs of four, and the others had 1,539 and 3,577, with the generator over 60 ms late.
+
+Twice in six runs of 5,000 hosts, some of the generator's threads fell 1.7 and 2.5 s behind while the leader was on time. The cause was not found.
+In the two runs of 7,500 that were not valid, the taking of stacks was left on by mistake.
+
+### The ordering thread's silence
+
+About 2 s into the night, the ordering thread was silent for 60 to 200 ms, in 11 runs of 16. Some 160 ms begins to end leases. Three times its stack was in the condition of the loop in `DiskReadings.observed`, and once it was seen taking fresh memory there, which nothing in that loop should need by then.
+With the limit worked out before the loop, that came in none of 15 runs. We suspect the optimising compiler of Java 17.0.15, but the loop alone did not show it.
+
+Once, when all 2,400 hosts withdrew their demand at the benchmark's end, that thread was also silent for 160 ms, and 1,034 leases ended.
+
+### Fresh memory stops every thread
+
+While a leader stored earlier nights, it often stood still for 100 to 300 ms, and leadership moved. Twice it lost the nights that way. The thread that read them was taking fresh memory, during which the JVM reaches no safepoint.
+The collector takes 32 MB at a time for arrays of over 256 kB. That cost 72 ms on memory which the virtual machine had never used, and 2 ms otherwise.
+
+| Option | Lapses before the night, at 2,400 hosts |
+|---|---|
+| As it is | 7,392, 9,856, 12,339, 4,928, 3,582 and 2,416 |
+| All of the machine's memory was used once, just before | 14. It wore off within a few runs |
+| Ballast in pieces of 1 MB, so that the collector keeps such pages ready | 2,468 and 56, with as many stops. Dropped |
+
+A heap that is touched whole at the start should end it, but a controller would then always take its largest size. That was not tried.
+
+### What else was tried
+
+Keeping inherited transfers up to date is a quarter to a third of a new leader's planning. Following at most 0.5 or 1 million of them, and not 5, ended no second lapse: 512 against 0 at 5,000 hosts, and 10,565 against 542 at 7,500, in one run each. It was dropped.
+
+At 10,000 hosts the planning thread ran for half of the time: bindings 28%, endings 25% and announcements 16%, mostly in cache misses. No single call had a tenth of the shards' time or of the generator's.
+
 ## What is in the way
 
-- **One machine is too small to tell.** The generator takes 13 cores, the leader 5.3 and the followers 2.4, and they all peak when a wave of 32 reducers brings 220,000 bindings. The next run needs a machine for the leader alone, on a real network.
+- **One machine is too small to tell.** The generator takes 13 to 16 cores, the leader 5 to 7 and the followers 3, and they all peak when a wave of 32 reducers brings 220,000 bindings. The next run needs a machine for the leader alone, on a real network.
 - **The planning thread is the serial part.** With no block followed it still looks up every ending, and takes in every message. It ran for 0.4 of the time, and its long slices waited for a core as long again, which is enough to shorten leases. The next step is to divide it by racks, or to let the ledger keep the sums.
 - **A sample levels nothing.** Beyond 250,000 blocks a second the busiest link is about as with hashing: 1.020 against 1.016 at 5,000 hosts, and 1.014 against 1.022 at 10,000. Sampling by size and not by page should mend that, at the price of touching every page.
 - **Handshakes still feed a collapse.** With a quarter of the machine withheld, they took 7 cores and office moved three times. Nothing was done about them.

@@ -5,6 +5,8 @@
 Real Spark had never had more than six workers with the hook, and one slow disk in 18 overstates a real fleet. One machine of 32 cores holds no more, so this needs separate machines.
 With 32 hosts and one slow disk in 96, does that disk still set the pace? Does Foreflow's gain hold as blocks shrink? Does the night end with right answers if the controllers' leader and a host are killed?
 
+And at the release's commit: does the gain hold on a seed that was never tuned on, three times in turn, healthy and with the slow disk?
+
 ## The answer
 
 **The gain grows as blocks shrink, and one slow disk in 96 still sets the pace of Spark alone for over a quarter of its night.** Times are in seconds, of seed 61, on which Foreflow has been tuned.
