@@ -54,6 +54,9 @@ The cost doubled 2.7 s after the disk slowed on average, and after 7 s at worst,
 The same load was then run again with the change built. Sound disks seemed slow for 0.1% of the time, against 8.2%, and slow ones seemed sound for 1.8%, against 24%. They were named after 8 to 15 s, against 9 to 15.
 The machine's load was over 200 in both runs. `RecordedCostTest` replays two of the first run's disks.
 
+In one small night of each build, on three hosts whose cores were always busy and whose disks mostly idled, the seven sound disks were suspected for 0.1 to 1.3% of the time before, and at most 0.1% after.
+A slow disk's rate at the 90th percentile was 23 and 30 MB/s before, and 16 and 21 after, for a true 15.
+
 **A disk that only its counters have named** was given the speed that those can prove, 63% for one at a quarter. So naming it raised its share of new files. It now keeps the lower speed that its cost shows.
 
 **Tried and dropped.** Giving a slow disk the square of its speed as its share, since it holds up every reducer, gained nothing in [the queueing model](disk-shares.md#the-rules): 125.9 s against 125.1 with one disk at a quarter, and 127.4 against 124.8 with two at a half.

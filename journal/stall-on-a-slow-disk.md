@@ -40,4 +40,5 @@ The first three nights with the fix had slowest fetches of 18, 31 and 38 s, the 
   The scheduler then still took its rate for 44 to 87 MB/s, where it was 15, so it did not [put it first](slow-disks-first.md). That was [the disk's write cache](one-measure-of-a-disk.md#the-write-cache), and is mended.
 - **Probes.** A probe that other requests spoil is repeated at once, up to eight times. In that trace one began every 2 to 3 s, which is about a sixth of the slow disk's time. Probes that only confirm a verdict are now paced, and a named disk with a queue is probed every 15 s and not 5.
   In `SlowRateTest`, where every other probe is spoilt, they took 13 s of the first minute, and now take under 5. On loaded spindles, where each waits seconds for its turn, there was one every 6.4 s against 5.6, before the longer pause went by the queue.
+  A slow disk that idles now and then is still probed every 5 s, as both were in a small night.
 - **Evicted pages.** Of what the agent loads, it reads a quarter to a third again. Touching a slow disk's pages every second [did not help](../experiments/what-a-crash-costs/README.md): 113 MB were read again for 436 loaded, against 124 for 480, in one night each.
