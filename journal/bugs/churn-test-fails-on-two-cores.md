@@ -55,23 +55,27 @@ A real-time thread on each core was also held up for 126 to 295 ms, seven times 
 
 **The test was wrong.** A lease lasts 160 ms and is asked for every 50, so it must end when a renewal is held up for 110 ms. The test blamed the product whoever had held it up.
 
-**Fix.** Its JVM now reads `controller/jvm.options`. `WithheldTime` records stolen time, waits for a core, and freezes of the whole process.
+**Fix.** Its JVM now reads `controller/jvm.options`. `WithheldTime` records the most that was stolen from one core, the longest wait of one thread for a core, and freezes that another process saw too.
 A lapse fails the test unless these took a quarter of that lapse and the lease before it. Waits do not count while the process itself fills its cores.
-A lost session fails it too, unless the machine has ended leases so often that the leader must hand over, or has stalled for an election's timeout. The load is as before, and nothing is tried twice.
+A lost session fails it too. But if the machine has ended leases so often that the leader must hand over, or has stalled for an election's timeout, the test ends as skipped. The load is as before, and nothing is tried twice.
 
-| One run each | Lapses judged | Least share withheld | Result |
+In the last five rows a real-time program took about 5% of each core, and a stand-in for `/proc/stat` showed 5% of steal as well.
+
+| One run each, on four cores | Lapses judged | Least share withheld | Result |
 |---|---|---|---|
-| Three other programs spin on its four cores | 25 | 61% | Passes |
-| A real-time program takes a quarter of each core, and all of them for 60 to 260 ms every 3 s | 481 | 72% | Passes |
-| It is stopped 22 times, for 100 to 500 ms | 169 | 63% | Passes, with a handover |
-| Planted: a shard sleeps for 170 ms, once | 1 | 17% | Fails |
-| Planted: it does so at every tenth change of the roster | 1 | 9% | Fails |
-| Planted: it spins for as long | 48 | 23% | Fails |
+| A real-time program takes a quarter of each core, and all of them for 60 to 260 ms every 3 s | 576 | 65% | Passes |
+| The test and its heartbeat are stopped 22 times, for 100 to 500 ms | 106 | 65% | Skipped, after a handover |
+| No fault | 0 | | Passes |
+| Planted: a shard sleeps for 170 ms, once | 1 | 16% | Fails |
+| Planted: it spins for as long, at every tenth change of the roster | 383 | 22% | Fails |
+| Planted: the JVM alone pauses for 200 ms, once | 1 | 22% | Fails |
 | Planted: a shard drops sessions, once | 1 | | Fails |
 
-Two earlier forms failed when stopped. One, it seems, took a sample that the stop had interrupted for a reading from before it, and the other allowed no handover. At a load of 325 the second one also met a handover.
+**What failed first.** One form allowed no handover, and failed when it was stopped, and at a load of 325. The next summed the steal of all cores, so that 1% on 32 cores would have excused any lapse.
+It also watched for freezes from a thread. A second reader planted collections of 185 to 353 ms, and it excused all 226 lapses.
 
-**Cost.** A fault that strikes only while the machine is withholding cores is missed. On four cores the planted spin kept other threads waiting, and most of its lapses were excused.
+**Cost.** A fault that strikes only while the machine is withholding cores is missed. On four cores the planted spin kept other threads waiting, and nearly all its lapses were excused.
 
-**The same mistake elsewhere.** `RelayTest` forbade any lapse during a move to a relay, and failed beside that real-time program. It now judges lapses in the same way.
-Its limit of a second, and the 200 ms of `PromptnessIT`, now leave out what the machine withheld. The other `timed` tests of the hook and the command passed beside that program unchanged.
+**The same mistake elsewhere.** `RelayTest` forbade any lapse during a move to a relay, and failed beside the first real-time program. It now judges lapses in the same way, and fails if the move blocks for 170 ms.
+`PromptnessIT` has 55 ms to spare in its 200, which now leave out stolen time and freezes. It had not been seen to fail. With a hook's lease of 230 ms it fails, also with that 5%.
+The other `timed` tests that `./test` then ran passed beside the first program unchanged, once each.

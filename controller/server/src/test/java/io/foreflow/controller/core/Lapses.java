@@ -3,9 +3,11 @@ package io.foreflow.controller.core;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.foreflow.lab.fixtures.WithheldTime;
 import io.foreflow.protocol.Protocol;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -36,14 +38,14 @@ public final class Lapses {
     private long lapsedNanos;
 
     /** Watches the threads that a renewal or an acknowledgement passes through, and those that can shorten a lease. */
-    public static WithheldTime watchMachine() {
+    public static WithheldTime watchMachine() throws IOException {
         return new WithheldTime(
                 "hosts|agents|relays|shard|leader|ledger|planning|ordering|replica-(raft|in|out|log|apply)");
     }
 
     /**
      * Fails if a host lost its lease or its session, unless the machine caused that. Once the machine has cost the leader its term,
-     * nothing later is judged.
+     * nothing later can be judged, and the test ends as skipped.
      */
     public static void assertOnlyCausedBy(WithheldTime machine, List<Lapses> hosts) {
         hosts.forEach(host -> await().atMost(Duration.ofMinutes(2))
@@ -68,7 +70,7 @@ public final class Lapses {
                 assertThat(lately > SECONDS_WITH_LAPSES_MAX || withheld.compareTo(ELECTION_TIMEOUT) >= 0)
                         .withFailMessage("A host lost its session. " + what)
                         .isTrue();
-                return;
+                abort("the machine stalled until the leader changed");
             }
             assertThat((double) withheld.toNanos() / (double) (lapse.toNanos - leasedNanos))
                     .withFailMessage(what)

@@ -216,12 +216,12 @@ class RelayTest {
 
     private static void assertPauseCostsUnderASecond(EventLoop paused, RecordedGuidance heard) {
         Semaphore resume = new Semaphore(0);
-        try (WithheldTime withheld = Lapses.watchMachine()) {
-            long pausedNanos = System.nanoTime();
-            paused.execute(resume::acquireUninterruptibly);
+        long pausedNanos = System.nanoTime();
+        paused.execute(resume::acquireUninterruptibly);
+        try {
             patiently().until(() -> !heard.isPlacing());
             patiently().until(heard::isPlacing);
-            assertThat(withheld.grantedBetween(pausedNanos, System.nanoTime())).isLessThan(Duration.ofSeconds(1));
+            assertThat(Duration.ofNanos(System.nanoTime() - pausedNanos)).isLessThan(Duration.ofSeconds(1));
         } finally {
             resume.release();
         }
