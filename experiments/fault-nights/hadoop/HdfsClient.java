@@ -130,14 +130,17 @@ public final class HdfsClient {
     /** HDFS itself always puts the reader's own replica first, so a reply that does not has been steered. */
     private static void watch(String host, Path path) {
         Record.call("order", path.toString(), () -> {
-            int moved = 0;
+            List<String> movedTo = new ArrayList<>();
             int fewest = Integer.MAX_VALUE;
             for (BlockLocation block : files.getFileBlockLocations(path, 0, Integer.MAX_VALUE)) {
                 List<String> hosts = List.of(block.getHosts());
-                moved += hosts.indexOf(host) > 0 ? 1 : 0;
+                if (hosts.indexOf(host) > 0) {
+                    movedTo.add(hosts.get(0));
+                }
                 fewest = Math.min(fewest, (int) hosts.stream().distinct().count());
             }
-            return Record.number("moved", moved) + Record.number("fewest", fewest);
+            return Record.number("moved", movedTo.size()) + Record.text("to", String.join(" ", movedTo))
+                    + Record.number("fewest", fewest);
         });
     }
 }

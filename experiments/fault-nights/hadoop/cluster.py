@@ -11,6 +11,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
 
 import hadoop_settings
@@ -31,6 +32,10 @@ def send(number, pids):
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+def files_under(directory):
+    return [Path(top, name) for top, _, names in os.walk(directory) for name in names]
 
 
 def pids_on(host):
@@ -160,10 +165,13 @@ class Cluster:
         await_true(lambda: self.tool("master", "failover", *command), f"{host} to be active")
         self.active = host
 
-    def ask(self, host, path="/api/status"):
-        with suppress(OSError), urllib.request.urlopen(f"https://{host}:7612{path}", None, 3, context=self.tls) as got:
-            return got.read().decode()
-        return "{}"
+    def ask(self, host, path="/api/status", body=None, otherwise="{}"):
+        headers = {"Content-Type": "application/json", "Authorization": "Bearer any"}
+        request = urllib.request.Request(f"https://{host}:7612{path}", body, headers)
+        with suppress(OSError, HTTPException), urllib.request.urlopen(request, timeout=3, context=self.tls) as got:
+            if got.status == 200:
+                return got.read().decode()
+        return otherwise
 
     def leader(self):
         deadline = time.monotonic() + 20

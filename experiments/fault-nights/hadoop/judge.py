@@ -5,8 +5,10 @@ import json
 import re
 import sys
 from collections import Counter
+from datetime import datetime
+from math import inf
 from pathlib import Path
-from statistics import mean
+from statistics import mean, median_low
 
 from hadoop_settings import ADDRESSES, CONTROLLERS, RACKS, WORKERS
 
@@ -55,16 +57,29 @@ def judge_placement(out, calls):
     print("  replicas in the shortest list of a reply:", dict(Counter(c["fewest"] for c in calls if "fewest" in c)))
 
 
-def judge_fallback(strikes, replies, began):
+def guided_at(log):
+    return [round(datetime.fromisoformat(f"{time}+00:00").timestamp() * 1000)
+            for time in re.findall(r"(?m)^(\S+) .* Guided ", log.read_text())]
+
+
+def judge_fallback(strikes, replies, began, guidance):
     """Times count from the signal, to the sending of the last request whose reply was steered, before the first gap."""
     for strike in sorted(strikes, key=lambda strike: strike["sent"]):
         is_agents = strike["hosts"][0] == "agent"
-        if not is_agents and not set(CONTROLLERS) & set(strike["hosts"]):
-            continue
         at = strike["sent"]
-        line = f"  {(at - began) / 1e3:.0f} s, {strike['fault']} {' '.join(strike['victims'])}:"
-        ends = [end for leases in strike["leases"].values() for end in leases.values()]
+        line = f"  {(at - began) / 1e3:.0f} s, {strike['fault']} {' '.join(map(str, strike['victims']))}:"
+        if not is_agents and not set(CONTROLLERS) & set(strike["hosts"]):
+            if strike["fault"] in ("crash", "freeze", "cut"):
+                sent_there = [reply["sent"] - at for reply in replies
+                              if at < reply["sent"] < strike["got"] and strike["hosts"][0] in reply.get("to", "")]
+                print(line, f"last reply steered to it {max(sent_there, default=None)} ms")
+            continue
+        ends = [end for leases in strike["leases"].values() for name, end in leases.items()
+                if is_agents or name == "cluster"]
         line += f" last lease {max(ends, default=None)} ms"
+        if not is_agents:
+            guided = (min((ms - at for ms in times if ms > at + 200), default=None) for times in guidance)
+            line += f", half guided again {median_low(ms or inf for ms in guided)} ms"
         if strike.get("held"):
             line += f", {strike['held']} held"
         was_steered = any(reply["moved"] for reply in replies if at - 1000 < reply["sent"] < at)
@@ -116,9 +131,14 @@ def judge(out):
         new = [Counter(name == "blk" for entry in disk if entry["sent"] > began for name in entry["new"]) for disk in looks]
         print(f"  {host}: least free {[min(entry['free'] for entry in disk) for disk in looks]},",
               f"new blocks {[count[True] for count in new]}, new outputs {[count[False] for count in new]}")
+    for dag in of("dag"):
+        stored = {entry["task"] for entry in of("lineage") if entry["is_stored"]}
+        print(f"  OpenLineage: {len(of('lineage'))} sent, {len(stored)} stored, lost {stored - set(dag['tasks'])};",
+              "priority kept:", dict(Counter(entry["is_kept"] for entry in of("priority"))))
     if of("status"):
         judge_agents(of("status"))
-        judge_fallback(of("strike"), [call for call in calls if "moved" in call], began)
+        judge_fallback(of("strike"), [call for call in calls if "moved" in call], began,
+                       [guided_at(log) for log in out.glob("*/agent.log")])
     return is_right and not any(code != 0 for code in codes.values())
 
 

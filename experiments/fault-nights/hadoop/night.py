@@ -14,7 +14,8 @@ from pathlib import Path
 
 import hadoop_settings
 import namespaces
-from cluster import HDFS, Cluster, each
+import orders
+from cluster import HDFS, Cluster, each, files_under
 from hadoop_settings import ADDRESSES, CONTROLLERS, RACKS, WORKERS
 from programs import KIT, await_true, now_ms
 from strikes import PLANS, SECONDS, Strikes
@@ -28,10 +29,6 @@ lock, ended = threading.Lock(), threading.Event()
 def record(kind, **fields):
     with lock, open(out / "rig.jsonl", "a") as file:
         print(json.dumps({"kind": kind, "sent": now_ms()} | fields), file=file)
-
-
-def files_under(directory):
-    return [Path(top, name) for top, _, names in os.walk(directory) for name in names]
 
 
 def watch_disk(disk, mount):
@@ -70,6 +67,8 @@ def run(cluster):
         raise SystemExit("Could not write the table.")
     watchers = [(watch_disk, disk, spindle / "mnt") for disk, spindle in cluster.spindles.items()]
     watchers += [(watch_node, cluster, host) for host in [*RACKS, *CONTROLLERS] if cluster.has_foreflow]
+    watchers += [(watch, cluster, record, ended) for watch in (orders.send_events, orders.watch_priority)
+                 if cluster.has_foreflow]
     for watch, *arguments in watchers:
         threading.Thread(target=watch, args=arguments, daemon=True).start()
     commands = {
@@ -98,6 +97,9 @@ def run(cluster):
     deadline = time.monotonic() + 20
     while shuffle_files(cluster) and time.monotonic() < deadline:
         time.sleep(1)
+    if cluster.has_foreflow:
+        cluster.leader()
+        record("dag", tasks=orders.known_tasks(cluster))
     record("left", files=shuffle_files(cluster))
 
 

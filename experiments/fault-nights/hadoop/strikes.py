@@ -5,10 +5,11 @@ import os
 import signal
 import struct
 import subprocess
+import threading
 import time
 from contextlib import contextmanager, suppress
 
-from cluster import each, pids_on, send
+from cluster import each, files_under, pids_on, send
 from hadoop_settings import CONTROLLERS, NAME_NODES, WORKERS
 from memory import descendants
 from programs import now_ms
@@ -36,6 +37,10 @@ PLANS = {
         (15, 3, "slow", "h0", 0, 0), (30, 4, "slow", "h0", 2, 0), (50, 45, "dead", "h3", 0), (70, 13, "slow", "h5", 2, 0),
         (60, 2, "kill", "controller", "leader")],
     "hang": [*SLOW, (10, 125, "slow", "h2", 1, 0), (25, 70, "slow", "h5", 0, 0), (60, 2, "pause", "agent", "h2")],
+    "outputs": [
+        *((0, 12, "slow", host, disk, 0.1) for host in WORKERS for disk in range(3)),
+        (13, 120, "under_outputs", "hang", "file.out"), (14, 40, "under_outputs", "dead", "file.out"),
+        (15, 110, "under_outputs", "hang", "shuffle_*.data"), (16, 40, "under_outputs", "dead", "shuffle_*.data")],
     "hosts": [
         *SLOW, (15, 20, "crash", "h2"), (16, 2, "kill", "controller", "leader"), (50, 12, "freeze", "h5"),
         (75, 15, "cut", "h3"), (76, 3, "pause", "controller", "leader")],
@@ -45,6 +50,7 @@ PLANS = {
 class Strikes:
     def __init__(self, cluster, record):
         self.cluster, self.record, self.held = cluster, record, 0
+        self.struck, self.choosing = set(), threading.Lock()
 
     def strike(self, began_s, at_s, for_s, fault, *victims):
         time.sleep(max(0, began_s + at_s - time.monotonic()))
@@ -146,6 +152,29 @@ class Strikes:
         os.kill(pid, signal.SIGUSR1)
         yield
         os.kill(pid, signal.SIGUSR2)
+
+    @contextmanager
+    def under_outputs(self, how, pattern):
+        """Strikes the disk that has the newest such map output, on a host that has not been struck yet."""
+        def outputs(disk):
+            return [file for file in files_under(self.cluster.spindles[disk] / "mnt/yarn") if file.match(pattern)]
+
+        def find():
+            with suppress(FileNotFoundError, ValueError):
+                return max((file.stat().st_mtime, disk) for disk in self.cluster.spindles
+                           if disk[0] not in self.struck for file in outputs(disk))[1]
+
+        with self.choosing:
+            while not (disk := find()):
+                time.sleep(0.2)
+            self.struck.add(disk[0])
+        self.record("victim", how=how, pattern=pattern, disk=disk)
+        for file in outputs(disk):
+            with suppress(FileNotFoundError), open(file, "rb") as opened:
+                os.fdatasync(opened.fileno())
+                os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with self.dead(*disk) if how == "dead" else self.slow(*disk, 0):
+            yield
 
     @contextmanager
     def fill(self, host, disk, free):
