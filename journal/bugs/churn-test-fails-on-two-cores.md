@@ -73,6 +73,7 @@ In the last five rows a real-time program took about 5% of each core, and a stan
 
 **What failed first.** One form allowed no handover, and failed when it was stopped, and at a load of 325. The next summed the steal of all cores, so that 1% on 32 cores would have excused any lapse.
 It also watched for freezes from a thread. A second reader planted collections of 185 to 353 ms, and it excused all 226 lapses.
+That reader planted them again under the present form, which failed as it should, and saw `PromptnessIT` fail for a hook's lease of 260 ms. The rule on steal was only read, and `RelayTest` was not run.
 
 **Cost.** A fault that strikes only while the machine is withholding cores is missed. On four cores the planted spin kept other threads waiting, and nearly all its lapses were excused.
 
