@@ -47,7 +47,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The stall on a slow disk](stall-on-a-slow-disk.md) | Activate a load's pages piece by piece | Evicted pages had been read again 64 kB at a time, so fetches waited for a minute |
 | [What writes wait for](what-writes-wait-for.md) | Keep ext4 from flushing each index as it is closed | 10 s less of a host's 114 s of seeking. Table writes do not wait for disks |
 | [What a crash costs a night](what-a-crash-costs.md) | Give no silent host up sooner than Spark does | `bad-night` took 266 s against 357, in one run each on separate machines |
-| [What scans wait for](what-scans-wait-for.md) | Let a task wait for each cold block fewer times | Map tasks are 4 to 8% shorter, and the night is not. Six other designs lost |
+| [What scans wait for](what-scans-wait-for.md) | Let a task wait for each cold block fewer times | Map tasks are 4 to 8% shorter, and the night is not. Seven other designs lost |
+| [Spreading a shuffle evenly](even-outputs.md) | Leave outputs where the shares put them | A rule took the fullest disk from 1.9 times the mean to 1.5, and the night took as long |
 | [An agent that wakes to cold caches](waking-cold.md) | Wake less often, and see when a host is fully cached | A fifth less processor time. A cached job is still 13% slower |
 
 ## Order and paths
@@ -141,7 +142,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [A reboot or a copy](reboot-or-copy.md) | Tell them apart by a farewell and the network cards | A rebooted host has its lease within seconds |
 | [Giving back the roster](giving-back-the-roster.md) | Hosts return their signed copies after a lost log | They keep their numbers |
 | [Playing 10,000 hosts on one machine](swarm.md) | Play most racks by a swarm, and check it with real clients | It loads the leader as real clients do. Real time at 10,000 hosts is not shown, and the leader's heap fills first |
-| [One leader for 10,000 hosts](ten-thousand-hosts.md) | Rank on a thread of its own, shed work when behind, and let the heap grow | 2,400 hosts meet the aims. At 10,000 the leader keeps office, but leases lapse |
+| [One leader for 10,000 hosts](ten-thousand-hosts.md) | Rank on a thread of its own, shed work when behind, and let the heap grow | 5,000 hosts are served, and 7,500 in one run of three. At 10,000 leases lapse |
 | [Nights of 500,000 applications](half-a-million-applications.md) | Keep runs encoded in shared pages, and survey only what has changed | Three such nights are stored, and `forecast` answers in 1 s |
 | [Starting three controllers on four cores](starting-controllers.md) | Start from an archive of classes, and still warm up first | Leases come after 3.9 to 4.5 s |
 

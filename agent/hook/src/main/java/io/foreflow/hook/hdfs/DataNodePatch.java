@@ -33,7 +33,6 @@ public final class DataNodePatch extends ClassVisitor {
     public static final String VOLUMES = PACKAGE + "fsdataset/impl/FsVolumeList";
     private static final String POLICY = PACKAGE + "fsdataset/VolumeChoosingPolicy";
 
-    /** The DataNode itself comes first. */
     public static final List<String> CLASSES = Arrays.asList(NODE, CONNECTION, SENDER, DATASET, VOLUMES);
 
     private static final String TAKES_BLOCK = "(Lorg/apache/hadoop/hdfs/protocol/ExtendedBlock;";

@@ -24,7 +24,6 @@ public final class NameNodePatch extends ClassVisitor {
     public static final String NAMESYSTEM = "org/apache/hadoop/hdfs/server/namenode/FSNamesystem";
     private static final String POLICY = "org/apache/hadoop/hdfs/server/blockmanagement/BlockPlacementPolicyDefault";
 
-    /** The class that shows a JVM to be a NameNode comes first. */
     public static final List<String> CLASSES = Arrays.asList(NAMESYSTEM, POLICY);
 
     private static final String OBJECT = "Ljava/lang/Object;";
