@@ -144,6 +144,20 @@ Keeping inherited transfers up to date is a quarter to a third of a new leader's
 
 At 10,000 hosts the planning thread ran for half of the time: bindings 28%, endings 25% and announcements 16%, mostly in cache misses. No single call had a tenth of the shards' time or of the generator's.
 
+## A heap that seemed to keep rising
+
+A controller's live heap had been seen to grow by 29 MB over 24,000 applications. [The log of runs explains a part](a-night-is-a-set-of-jobs.md#time-and-memory). For the rest, `bench storm --hosts 40 --applications 750000 --reducers-per-s 10` started
+70,000 applications in 45 minutes, on a crowded machine where leadership moved several times. Each controller's live objects were counted every five minutes. This one seldom led:
+
+| Minutes | 5 | 10 | 15 | 20 | 25 | 30, leading | 35 | 40 | 45, leading |
+|---|---|---|---|---|---|---|---|---|---|
+| Live MB | 66 | 80 | 94 | 107 | 121 | 170 | 108 | 122 | 151 |
+| Entries of the replicated log, in thousands | 4 | 9 | 14 | 19 | 24 | 28 | 10 | 16 | 21 |
+
+**Most of the rise is the replicated log**, which stays in memory until a snapshot. One is due after 64 MB or 50,000 entries, and all three controllers dropped their entries then.
+With as many entries, the heap was 20 to 25 MB larger after 39,000 more applications. What had grown most has bounds that this run did not reach: the log of runs (2.1 million), logged reducers (96 MB) and remembered names (50,000).
+So no leak was found, but no run has lasted until the heap is level.
+
 ## What is in the way
 
 - **One machine is too small to tell.** The generator takes 13 to 16 cores, the leader 5 to 7 and the followers 3, and they all peak when a wave of 32 reducers brings 220,000 bindings. The next run needs a machine for the leader alone, on a real network.
