@@ -103,7 +103,7 @@ def judge_agents(statuses):
 
     print(f"  longest hold {max(most('hold_max_seconds')):.1f} s;", ", ".join(
         f"{name} {sum(most(pattern)):.0f}" for name, pattern in {
-            "fetches": "fetches_completed", "let go at the last limit": 'let_go.*"limit"',
+            "fetches": "fetches_completed", "let go at a time limit": 'let_go.*"limit"',
             "scheduler faults": "scheduler_faults", "steered reads": 'steered.*"reads"',
             "steered replicas": 'steered.*"hosts"', "table bytes": "table_read_bytes"}.items()))
     print("  disks named:", sorted({f"{entry['host']}-{n} {disk['state']}" for entry in statuses

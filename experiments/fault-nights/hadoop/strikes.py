@@ -61,10 +61,10 @@ class Strikes:
         held = self.held if "holder" in victims else 0
         with getattr(self, fault)(*hosts):
             sent = now_ms()
-            time.sleep(0.4)
+            time.sleep(0.2)
             leases = {host: {name: end - sent for name, end in self.leases(host).items()}
                       for host in (hosts[1:] if hosts[:1] == ["agent"] else NAME_NODES)}
-            time.sleep(max(0, for_s - 0.4))
+            time.sleep(max(0, for_s - 0.2))
             self.record("strike", fault=fault, victims=victims, hosts=hosts, sent=sent, got=now_ms(), leases=leases,
                         held=held)
 
