@@ -218,3 +218,5 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Faults under steering](faults-under-steering.md) | Run real Spark and HDFS under faults, beside twins with no Foreflow | Every answer was right, and advice ended within 181 ms. The rule on free space herded files, and an agent cannot be restarted while a disk hangs |
 | [Faults around uplinks](faults-around-uplinks.md) | Run 14 nights under faults beside 8 twins, and read the changed tests | Every answer was right, and marks ended within 122 ms. The rule on free space overfilled disks of mixed sizes, which is mended |
 | [Faults after 0.3.1](faults-after-0.3.1.md) | Run the safe drops, the disks' measure and both cores under faults, with an upgrade and the way back | No wrong answer or failed job. A mark could be renewed late, and the lab dated one too early |
+| [The closing check of 0.4.0 under faults](closing-check-under-faults.md) | Record what MapReduce, Spark and HDFS clients get while each part fails, beside twins with no Foreflow | No job failed, no answer was wrong and no byte was lost |
+| [The closing check of the release](closing-check-of-the-release.md) | Play the known cases, run the long suites, and upgrade from 0.3.1 and back under running jobs | The upgrade lost nothing. A disk that falls to 100 kB/s, and rare holds of over a minute, stay open |
