@@ -7,7 +7,38 @@ With 32 hosts and one slow disk in 96, does that disk still set the pace? Does F
 
 And at the release's commit: does the gain hold on a seed that was never tuned on, three times in turn, healthy and with the slow disk?
 
-## The answer
+## On a fresh seed
+
+**The gain holds: 1.38 times as soon when healthy, and 1.65 with the slow disk, of which only two pairs can be used.** This is seed 211, which was never tuned on, and commit d772cccc.
+Spark alone went first, and the two took turns. Each condition had 33 machines of its own, so compare only within one. Other tenants took 5 to 7% of the workers' processor time. Times are in seconds.
+
+| | Makespan: Spark alone | Foreflow | Times as soon | Mean job: Spark alone | Foreflow | Tiny jobs: Spark alone | Foreflow | Failed tasks: Spark alone | Foreflow |
+|---|---|---|---|---|---|---|---|---|---|
+| Healthy, 1 | 250.6 | 181.2 | 1.38 | 62.9 | 42.3 | 6.1 | **8.4** | 0 | 0 |
+| Healthy, 2 | 256.9 | 181.1 | 1.42 | 61.6 | 43.3 | 7.8 | **8.0** | 0 | 0 |
+| Healthy, 3 | 237.5 | 176.0 | 1.35 | 57.8 | 40.9 | 9.1 | 7.7 | 0 | 0 |
+| One slow disk, 1 | 345.0 | 189.2 | 1.82 | 87.2 | 42.4 | 8.6 | 8.1 | 0 | **1** |
+| One slow disk, 2 | 308.8 | 207.6 | 1.49 | 75.4 | 47.0 | 7.3 | 6.1 | 4 | 0 |
+| One slow disk, 3, with a starved master | 499.3 | **Unfinished at 277** | | 123.4 | | 7.8 | | 4 | |
+
+| Fetches | Slowest 1%: Spark alone | Foreflow | Slowest: Spark alone | Foreflow |
+|---|---|---|---|---|
+| Healthy | 2.8, 3.3, 3.1 | 1.1, 1.3, 1.2 | 89, 74, 57 | 9, 9, 11 |
+| One slow disk | 2.7, 3.2, 2.7 | 1.1, 1.2 | 157, 94, 188 | 42, 31 |
+
+No job failed, and all 30 answers were the same in the eleven nights that ended. On each set of machines the first night of Spark alone gave the answers, and the two sets agreed.
+
+- **The third pair with the slow disk shows nothing about the gain.** The hypervisor withheld 41% of the master's processor time over its life, and 25 threads wanted its 8 cores at the end. We did not record when that began.
+  Tables took up to 51 s to commit under Spark alone, and 35, 49 and about 100 under Foreflow. The controllers, on that machine, handed leadership on four times.
+  Foreflow's night was still running when our time on the machines ran out, so its answers were not checked. Its drivers had logged no failed task by 257 s.
+- **A task failed again under Foreflow**, again in a window, when Spark's own memory manager refused it 16 kB. It succeeded when Spark ran it again.
+  That is now two of Foreflow's ten finished nights in these tables, and none of Spark alone's eleven. The cause is still not proved.
+- **Spark alone's failed tasks began with a failed fetch from the slow disk's host.**
+- **Tiny jobs are no faster when healthy**: 8.0 s against 7.7 on average, which is less than the runs differ by.
+
+The night with the leader and a host killed was not repeated. All that follows is of seed 61.
+
+## On a tuned seed
 
 **The gain grows as blocks shrink, and one slow disk in 96 still sets the pace of Spark alone for over a quarter of its night.** Times are in seconds, of seed 61, on which Foreflow has been tuned.
 The first figure of each pair is from the round of e1d5d9b0, and the second from that of cc482710. The contenders took turns. There was time for two runs each, and not three.
