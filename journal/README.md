@@ -212,11 +212,11 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The rival at a site](site-rival.md) | Give every contender speculation, HDFS's slow-disk exclusion and short timeouts, and add push-based shuffle | With a slow disk the rival took 207 s and not 252, in one run each |
 | [A site's night](site-night.md) | Race on racks, several disks a host, three replicas, Linux routers and timed faults | Release 0.3.1 gains 1.23 times on `healthy` and 1.34 on `slow-disk`, on a real kernel |
 | [Where the site's night spends its time](where-the-site-night-goes.md) | Measure each stage, and each thread's processor time | Not in the tail. Without steering a slow disk sets the pace. Otherwise the cores and disks do, and then a chain of waits |
-| [The site's night on 32 hosts](thirty-two-hosts.md) | Race on separate machines, joined by one switch | The gain grows to about 1.4 as blocks shrink. One slow disk in 96 still costs both sides 11 to 22% |
+| [The site's night on 32 hosts](thirty-two-hosts.md) | Race on separate machines, joined by one switch | The gain grows to about 1.4 as blocks shrink, and was 1.4 to 1.8 with one slow disk in 96 |
 | [Reading the tests that changed after 0.3.1](reading-the-changed-tests.md) | Judge each changed test, and the simulator's new cache | Two expected failures are back. The new cache follows Linux, but helps only Foreflow |
 | [The tests that changed with the one reader and steering](tests-after-one-reader.md) | Have each changed test judged by a model that did not change it | One weakened test hid a stall, which is mended. Four losses are now expected failures |
 | [Faults under steering](faults-under-steering.md) | Run real Spark and HDFS under faults, beside twins with no Foreflow | Every answer was right, and advice ended within 181 ms. The rule on free space herded files, and an agent cannot be restarted while a disk hangs |
 | [Faults around uplinks](faults-around-uplinks.md) | Run 14 nights under faults beside 8 twins, and read the changed tests | Every answer was right, and marks ended within 122 ms. The rule on free space overfilled disks of mixed sizes, which is mended |
 | [Faults after 0.3.1](faults-after-0.3.1.md) | Run the safe drops, the disks' measure and both cores under faults, with an upgrade and the way back | No wrong answer or failed job. A mark could be renewed late, and the lab dated one too early |
-| [The closing check of 0.4.0 under faults](closing-check-under-faults.md) | Record what MapReduce, Spark and HDFS clients get while each part fails, beside twins with no Foreflow | No job failed, no answer was wrong and no byte was lost |
+| [The closing check of 0.4.0 under faults](closing-check-under-faults.md) | Record what MapReduce, Spark and HDFS clients get while each part fails, beside twins with no Foreflow | No job failed, no answer was wrong and no byte was lost. On starved cores, a lost leader's order once outlasted its 200 ms |
 | [The closing check of the release](closing-check-of-the-release.md) | Play the known cases, run the long suites, and upgrade from 0.3.1 and back under running jobs | The upgrade lost nothing. A disk that falls to 100 kB/s, and rare holds of over a minute, stay open |
