@@ -80,3 +80,8 @@ That reader planted them again under the present form, which failed as it should
 **The same mistake elsewhere.** `RelayTest` forbade any lapse during a move to a relay, and failed beside the first real-time program. It now judges lapses in the same way, and fails if the move blocks for 170 ms.
 `PromptnessIT` has 55 ms to spare in its 200, which now leave out stolen time and freezes. It had not been seen to fail. With a hook's lease of 230 ms it fails, also with that 5%.
 The other `timed` tests that `./test` then ran passed beside the first program unchanged, once each.
+
+## `./test` on two cores without root
+
+At 0e028c79 it passed in one run of 93 minutes, on a loaded machine. At d772cccc one run passed as far as the middle of the command's tests. The rest passed in parts, each on two cores.
+In one of those parts `ScatterIT` hung until its limit of ten minutes, on cores that other work shared. The far machine's replay host never joined its driver, and the cause was not found. It passed in the first run at that commit.
