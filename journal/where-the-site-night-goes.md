@@ -190,7 +190,7 @@ Each has now run at full size, with every answer right and no fault. Foreflow is
 
 ## On one idle machine
 
-These are Foreflow's median runs of [the race on seed 97](../docs/performance/night.md), at 3290fec0. That has [fewer waits for scans](what-scans-wait-for.md), [no flush of indexes](what-writes-wait-for.md), [a lighter agent](waking-cold.md) and [the fix of the stall](stall-on-a-slow-disk.md).
+These are Foreflow's median runs of [the race on seed 97](final-races.md#the-figures-that-these-replace), at 3290fec0. That has [fewer waits for scans](what-scans-wait-for.md), [no flush of indexes](what-writes-wait-for.md), [a lighter agent](waking-cold.md) and [the fix of the stall](stall-on-a-slow-disk.md).
 
 |Phase|From, s|Hosts done: half/90%/last|Tasks done|Busy to 90%: cores/disks/top disk/links|Tasks' %: compute/table read/write/shuffle read/write|Last task|
 |-|-|-|-|-|-|-|
