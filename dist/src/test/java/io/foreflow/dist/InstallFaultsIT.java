@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the archive's {@code install} and {@code uninstall} on one host, where something goes wrong. */
 class InstallFaultsIT {
@@ -63,6 +64,13 @@ class InstallFaultsIT {
                         put_in; truncate -s 16384 /opt/foreflow/agent/foreflow-hook.jar; put_in
                         starts SPARK_WORKER_OPTS; starts SPARK_SHUFFLE_OPTS
                         """)).endsWith("hooked\nhooked\n");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it calls itself in place of install(1)", withExceptions = AssertionError.class)
+    void installWorksWithItsOwnFolderFirstOnThePath() throws Exception {
+        assertThat(onHost("PATH=$PWD/foreflow-test:$PATH; put_in; starts SPARK_WORKER_OPTS"))
+                .endsWith("hooked\n");
     }
 
     @Test
