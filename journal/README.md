@@ -220,3 +220,4 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Faults after 0.3.1](faults-after-0.3.1.md) | Run the safe drops, the disks' measure and both cores under faults, with an upgrade and the way back | No wrong answer or failed job. A mark could be renewed late, and the lab dated one too early |
 | [The closing check of 0.4.0 under faults](closing-check-under-faults.md) | Record what MapReduce, Spark and HDFS clients get while each part fails, beside twins with no Foreflow | No job failed, no answer was wrong and no byte was lost. On starved cores, a lost leader's order once outlasted its 200 ms |
 | [The closing check of the release](closing-check-of-the-release.md) | Play the known cases, run the long suites, and upgrade from 0.3.1 and back under running jobs | The upgrade lost nothing. A disk that falls to 100 kB/s, and rare holds of over a minute, stay open |
+| [The final races](final-races.md) | Race 0.4.0 against tuned Spark on fresh seeds | 1.25 times on `healthy`, 1.55 on `slow-disk`, and 1.27 and 1.36 in two pairs of `bad-night`. Steering around disks won two pairs, by 3% and 37% |
