@@ -30,20 +30,28 @@ final class ServerUsers {
 
     /** It blocks, for a second at most for each disk that hangs. Such a disk is passed over until it has answered. */
     void lookAt(List<Path> disks) {
-        for (Path disk : disks) {
-            try {
-                if (looking.add(disk)) {
-                    owners.put(disk, DiskAccess.within(1, () -> ownerOf(disk)));
-                }
-            } catch (IOException e) {
-                LOG.debug("Cannot tell who owns {}", disk, e);
-            }
+        if (!lookAtAllInTime(disks)) {
+            disks.forEach(disk -> lookAtAllInTime(List.of(disk)));
         }
     }
 
-    private int ownerOf(Path disk) throws IOException {
+    private boolean lookAtAllInTime(List<Path> disks) {
         try {
-            return (Integer) Files.getAttribute(disk, "unix:uid");
+            return DiskAccess.within(1, () -> {
+                disks.stream().filter(looking::add).forEach(this::findOwner);
+                return true;
+            });
+        } catch (IOException e) {
+            LOG.debug("One of {} hangs", disks, e);
+            return false;
+        }
+    }
+
+    private void findOwner(Path disk) {
+        try {
+            owners.put(disk, (Integer) Files.getAttribute(disk, "unix:uid"));
+        } catch (IOException e) {
+            LOG.debug("Cannot tell who owns {}", disk, e);
         } finally {
             looking.remove(disk);
         }

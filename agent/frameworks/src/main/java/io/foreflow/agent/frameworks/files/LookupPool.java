@@ -1,13 +1,11 @@
 package io.foreflow.agent.frameworks.files;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,13 +27,8 @@ final class LookupPool implements Lookups {
     private final String name;
     private final Executor loop;
     private final long limitNanos;
-    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(QUEUED_MAX),
-            new DefaultThreadFactory("lookups", true));
+    private final DiskThreads threads = new DiskThreads("lookups", THREADS, QUEUED_MAX);
+    private final List<Runnable> endsOfLooks = new ArrayList<>();
 
     /** These three are guarded by this. */
     private int reading;
@@ -47,25 +40,18 @@ final class LookupPool implements Lookups {
         this.name = name;
         this.loop = loop;
         this.limitNanos = limit.toNanos();
-        threads.allowCoreThreadTimeOut(true);
     }
 
     /** Keeps trying the disk with this read, so that a hung one is known before a request needs it. */
     LookupPool probing(Runnable probe) {
-        if (threads.isShutdown()) {
-            return this;
-        }
-        long silentNanos = silentNanos();
-        if (silentNanos < limitNanos) {
-            submit(() -> {
-                probe.run();
-                return true;
-            });
-        } else if (silentNanos > PROBES_PER_LIMIT * limitNanos) {
-            report();
-        }
-        CompletableFuture.delayedExecutor(limitNanos / PROBES_PER_LIMIT, TimeUnit.NANOSECONDS, Runnable::run)
-                .execute(() -> probing(probe));
+        Duration period = Duration.ofNanos(limitNanos / PROBES_PER_LIMIT);
+        endsOfLooks.add(DiskRounds.OF_THIS_PROCESS.every(
+                period,
+                () -> timed(() -> {
+                    probe.run();
+                    return true;
+                })));
+        endsOfLooks.add(DiskRounds.OF_THIS_PROCESS.every(period, this::reportIfSilent));
         return this;
     }
 
@@ -83,7 +69,7 @@ final class LookupPool implements Lookups {
                     return Optional.empty();
                 })
                 .thenAccept(found -> loop.execute(() -> {
-                    if (!threads.isShutdown()) {
+                    if (!threads.isClosed()) {
                         then.accept(found);
                     }
                 }));
@@ -91,23 +77,25 @@ final class LookupPool implements Lookups {
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        endsOfLooks.forEach(Runnable::run);
+        threads.close();
     }
 
     private <T> CompletableFuture<Optional<T>> submit(Supplier<T> read) {
+        CompletableFuture<Optional<T>> found = new CompletableFuture<>();
+        return found.completeAsync(() -> Optional.of(timed(read)), task -> {
+            if (!threads.offer(task)) {
+                found.complete(Optional.empty());
+            }
+        });
+    }
+
+    private <T> T timed(Supplier<T> read) {
+        began();
         try {
-            return CompletableFuture.supplyAsync(
-                    () -> {
-                        began();
-                        try {
-                            return Optional.of(read.get());
-                        } finally {
-                            ended();
-                        }
-                    },
-                    threads);
-        } catch (RejectedExecutionException e) {
-            return CompletableFuture.completedFuture(Optional.empty());
+            return read.get();
+        } finally {
+            ended();
         }
     }
 
@@ -130,8 +118,8 @@ final class LookupPool implements Lookups {
         }
     }
 
-    private synchronized void report() {
-        if (!reported) {
+    private synchronized void reportIfSilent() {
+        if (!reported && silentNanos() > PROBES_PER_LIMIT * limitNanos) {
             reported = true;
             LOG.warn("{} does not answer. Its new files go unmanaged until it does; check the disk", name);
         }

@@ -24,6 +24,9 @@ final class Rota<K> {
     }
 
     void takeTurn() {
+        if (looks.isEmpty()) {
+            return;
+        }
         List<K> due = looks.keySet().stream().limit(perTurn).toList();
         for (K key : due) {
             BooleanSupplier look = looks.remove(key);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +34,10 @@ public final class TaskFiles {
 
     private final int filesMax;
 
-    /** The fewest scratch files that some thread waits for. */
+    /** What is to run at how many scratch files. Guarded by this. */
+    private final Map<Runnable, Integer> awaiting = new HashMap<>();
+
+    /** The fewest of those. */
     private volatile int awaitedFiles = Integer.MAX_VALUE;
 
     /** @param disks how many the host has */
@@ -48,24 +52,28 @@ public final class TaskFiles {
             begunNanosByScratch.putIfAbsent(path, nowNanos);
         }
         if (begunNanosByScratch.size() >= awaitedFiles) {
-            synchronized (this) {
-                awaitedFiles = Integer.MAX_VALUE;
-                notifyAll();
-            }
+            runThoseThatAreDue();
         }
         return fits;
     }
 
-    /** Returns once there are so many scratch files. */
-    public synchronized void awaitScratch(int files) throws InterruptedException {
-        while (true) {
-            // Before it counts, so that a file which comes meanwhile wakes it.
-            awaitedFiles = Math.min(awaitedFiles, files);
-            if (begunNanosByScratch.size() >= files) {
-                return;
-            }
-            wait();
-        }
+    /** Runs the task once, as soon as there are so many scratch files. It must not block. */
+    public synchronized void atScratchFiles(int files, Runnable task) {
+        awaiting.put(task, files);
+        // Before it counts, so that a file which comes meanwhile is noticed.
+        awaitedFiles = Math.min(awaitedFiles, files);
+        runThoseThatAreDue();
+    }
+
+    private synchronized void runThoseThatAreDue() {
+        int files = begunNanosByScratch.size();
+        List<Runnable> due = awaiting.entrySet().stream()
+                .filter(task -> task.getValue() <= files)
+                .map(Map.Entry::getKey)
+                .toList();
+        due.forEach(awaiting::remove);
+        awaitedFiles = awaiting.values().stream().reduce(Integer.MAX_VALUE, Math::min);
+        due.forEach(Runnable::run);
     }
 
     /** A map's output, under a temporary name. Returns whether there was room for it. */

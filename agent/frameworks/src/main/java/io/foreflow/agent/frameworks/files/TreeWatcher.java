@@ -1,6 +1,5 @@
 package io.foreflow.agent.frameworks.files;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -13,10 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -25,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the files under some directories of one disk, on a thread of its own. Events only make it quick: each new
+ * Follows the files under some directories of one disk, on one thread at a time. Events only make it quick: each new
  * directory is listed once it is registered, a directory whose events were lost is listed again, and one that cannot be
  * registered is polled. An event only says which name to look at, so their order does not matter.
  *
@@ -34,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TreeWatcher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TreeWatcher.class);
-    private static final long POLL_NANOS = 200_000_000;
 
     /** No event tells of a file system that is mounted over a root, or of a root that is renamed. */
     private static final long ROOT_CHECK_NANOS = 2_000_000_000L;
@@ -110,8 +106,8 @@ public final class TreeWatcher implements AutoCloseable {
     final Inotify inotify;
     final Shares subdirectories;
     final Shares files;
-    private final ScheduledExecutorService worker =
-            new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("file-watch", true));
+    private final DiskThreads worker = new DiskThreads("file-watch", 1, Integer.MAX_VALUE);
+    private final List<Runnable> endsOfLooks = new CopyOnWriteArrayList<>();
     private final Set<WatchedRoot> roots = new HashSet<>();
     final Set<WatchedDirectory> polled = new HashSet<>();
     final Rota<WatchedRoot> parked = new Rota<>(PARKED_PER_POLL);
@@ -125,13 +121,14 @@ public final class TreeWatcher implements AutoCloseable {
     final AtomicLong rescans = new AtomicLong();
     final AtomicInteger watches = new AtomicInteger();
     private long rootsCheckedNanos = System.nanoTime();
+    private long restsUntilNanos = System.nanoTime();
 
     /** Each subdirectory and each file that is remembered takes a share, which bounds the memory of all watchers together. */
     TreeWatcher(Inotify inotify, Shares subdirectories, Shares files) {
         this.files = files;
         this.subdirectories = subdirectories;
         this.inotify = inotify;
-        after(POLL_NANOS, this::poll);
+        every(DiskRounds.PERIOD, this::poll);
     }
 
     /** Any thread may call this, and what it returns, which ends the watch. */
@@ -150,10 +147,10 @@ public final class TreeWatcher implements AutoCloseable {
 
     /** From now on, lets go of directories that have become dormant, and takes up those that have woken. */
     public void reviewEvery(Duration period) {
-        after(period.toNanos(), () -> {
-            reviewEvery(period);
-            roots.stream().map(root -> root.directory).filter(Objects::nonNull).forEach(WatchedDirectory::review);
-        });
+        every(period, () -> roots.stream()
+                .map(root -> root.directory)
+                .filter(Objects::nonNull)
+                .forEach(WatchedDirectory::review));
     }
 
     /** For a file that was found by other means. {@code gone} runs on the watcher's thread, unless a listener is told instead. */
@@ -171,7 +168,7 @@ public final class TreeWatcher implements AutoCloseable {
 
     /** Runs a task on the watcher's thread, after those that are waiting. */
     void execute(Runnable task) {
-        after(0, task);
+        worker.offer(() -> guarded(task));
     }
 
     /** How often a directory was listed again because its events were lost. */
@@ -186,7 +183,8 @@ public final class TreeWatcher implements AutoCloseable {
 
     @Override
     public void close() {
-        worker.shutdownNow();
+        endsOfLooks.forEach(Runnable::run);
+        worker.close();
     }
 
     void followLoosely(Path file, Runnable gone) {
@@ -226,19 +224,23 @@ public final class TreeWatcher implements AutoCloseable {
         return quietest.isPresent();
     }
 
-    private void after(long delayNanos, Runnable task) {
-        try {
-            worker.schedule(() -> guarded(task), delayNanos, TimeUnit.NANOSECONDS);
-        } catch (RejectedExecutionException e) {
-            LOG.trace("already closed", e);
-        }
+    private void every(Duration period, Runnable task) {
+        AtomicBoolean isWaiting = new AtomicBoolean();
+        endsOfLooks.add(DiskRounds.OF_THIS_PROCESS.every(period, () -> {
+            if (!isWaiting.getAndSet(true)) {
+                worker.runOrOffer(() -> {
+                    isWaiting.set(false);
+                    guarded(task);
+                });
+            }
+        }));
     }
 
     private void guarded(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException e) {
-            if (!worker.isShutdown()) {
+            if (!worker.isClosed()) {
                 LOG.error("Watching files failed", e);
             }
         }
@@ -246,12 +248,17 @@ public final class TreeWatcher implements AutoCloseable {
 
     private void poll() {
         long startedNanos = System.nanoTime();
+        if (startedNanos - restsUntilNanos < 0) {
+            return;
+        }
         try {
             boolean all = startedNanos - rootsCheckedNanos >= ROOT_CHECK_NANOS;
             rootsCheckedNanos = all ? startedNanos : rootsCheckedNanos;
-            roots.stream()
-                    .filter(root -> all || (root.directory == null && !root.isParked))
-                    .forEach(root -> root.check(false));
+            for (WatchedRoot root : roots) {
+                if (all || (root.directory == null && !root.isParked)) {
+                    root.check(false);
+                }
+            }
             for (WatchedDirectory directory : List.copyOf(polled)) {
                 polled.remove(directory);
                 directory.open(false);
@@ -262,7 +269,8 @@ public final class TreeWatcher implements AutoCloseable {
                 cramped.takeTurn();
             }
         } finally {
-            after(Math.max(POLL_NANOS, POLL_REST_FACTOR * (System.nanoTime() - startedNanos)), this::poll);
+            long endedNanos = System.nanoTime();
+            restsUntilNanos = endedNanos + POLL_REST_FACTOR * (endedNanos - startedNanos);
         }
     }
 

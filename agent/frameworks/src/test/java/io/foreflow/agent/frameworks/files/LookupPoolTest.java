@@ -7,14 +7,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LookupPoolTest {
     private final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
@@ -62,21 +58,5 @@ class LookupPoolTest {
 
     private void hear(Optional<String> found) {
         heard.add(found.orElse("given up"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "probes use all of a disk's threads in turn", withExceptions = AssertionError.class)
-    void anIdleDiskKeepsOnlyOneThread() throws InterruptedException {
-        Set<Thread> threads = ConcurrentHashMap.newKeySet();
-        CountDownLatch probes = new CountDownLatch(4);
-        try (LookupPool lookups = new LookupPool("disk", loop::add, Duration.ofMillis(200))) {
-            lookups.probing(() -> {
-                threads.add(Thread.currentThread());
-                probes.countDown();
-            });
-            probes.await();
-        }
-
-        assertThat(threads).hasSize(1);
     }
 }

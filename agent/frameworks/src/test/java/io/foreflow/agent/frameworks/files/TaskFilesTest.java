@@ -1,38 +1,25 @@
 package io.foreflow.agent.frameworks.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
-import java.util.concurrent.FutureTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 class TaskFilesTest {
     private final TaskFiles files = new TaskFiles(1);
 
     @Test
-    void eachThreadSleepsUntilThereAreAsManyScratchFilesAsItAskedFor() throws Exception {
-        FutureTask<Integer> forOne = awaiting(1);
-        FutureTask<Integer> forThree = awaiting(3);
+    void eachChoreStartsOnceWhenThereAreAsManyScratchFilesAsItAskedFor() {
+        List<Integer> startedAt = new ArrayList<>();
+        files.atScratchFiles(1, () -> startedAt.add(files.scratch().size()));
+        files.atScratchFiles(3, () -> startedAt.add(files.scratch().size()));
 
-        files.scratchBegun(Path.of("a"), 0);
-        assertThat(forOne.get()).isOne();
-        files.scratchBegun(Path.of("b"), 0);
-        assertThat(forThree).isNotDone();
-        files.scratchBegun(Path.of("c"), 0);
-        assertThat(forThree.get()).isEqualTo(3);
-    }
+        Stream.of("a", "b", "c", "d").forEach(name -> files.scratchBegun(Path.of(name), 0));
+        files.atScratchFiles(2, () -> startedAt.add(files.scratch().size()));
 
-    private FutureTask<Integer> awaiting(int count) {
-        FutureTask<Integer> found = new FutureTask<>(() -> {
-            files.awaitScratch(count);
-            return files.scratch().size();
-        });
-        Thread thread = new Thread(found);
-        thread.start();
-        await().until(() -> thread.getState() == Thread.State.WAITING);
-        return found;
+        assertThat(startedAt).containsExactly(1, 3, 4);
     }
 }

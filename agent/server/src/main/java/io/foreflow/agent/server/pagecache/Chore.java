@@ -1,12 +1,13 @@
 package io.foreflow.agent.server.pagecache;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.foreflow.agent.frameworks.files.DiskThreads;
+import io.foreflow.agent.frameworks.files.TaskFiles;
 import java.io.IOException;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Work that a thread of its own does over and over, within a share of one processor. Nothing waits for it. */
+/** Work on one disk that is done over and over, within a share of one processor, while tasks have scratch files there. Nothing waits for it. */
 final class Chore implements AutoCloseable {
     private static final long FAILED_PAUSE_NANOS = 60_000_000_000L;
 
@@ -17,38 +18,50 @@ final class Chore implements AutoCloseable {
         /** Returns how long to pause before the next. */
         long run(long nowNanos) throws IOException;
 
-        /** Returns when a round could have something to do. */
-        void awaitWork() throws InterruptedException;
+        /** With fewer scratch files than this, the next round would have nothing to do. */
+        int scratchFilesNeeded();
     }
 
-    private final Thread thread;
+    private final String name;
+    private final DiskThreads thread;
+    private final TaskFiles files;
+    private final double processorShare;
+    private final Round round;
+    private boolean warned;
 
-    Chore(String name, double processorShare, Round round) {
-        thread = new DefaultThreadFactory(name, true).newThread(() -> repeat(round, processorShare));
-        thread.start();
+    Chore(String name, TaskFiles files, double processorShare, Round round) {
+        this.name = name;
+        this.thread = new DiskThreads(name, 1, 1);
+        this.files = files;
+        this.processorShare = processorShare;
+        this.round = round;
+        awaitWork();
     }
 
     @Override
     public void close() {
-        thread.interrupt();
+        thread.close();
     }
 
-    private static void repeat(Round round, double processorShare) {
-        boolean warned = false;
+    private void awaitWork() {
+        files.atScratchFiles(round.scratchFilesNeeded(), () -> thread.offer(this::repeat));
+    }
+
+    private void repeat() {
         while (!Thread.currentThread().isInterrupted()) {
+            if (files.scratch().size() < round.scratchFilesNeeded()) {
+                awaitWork();
+                return;
+            }
             long usedNanos = Kernel.processorNanosOfThread();
             long pauseNanos;
             try {
-                round.awaitWork();
+
                 pauseNanos = round.run(System.nanoTime());
-            } catch (InterruptedException closed) {
-                return;
+
             } catch (IOException | RuntimeException e) {
                 if (!warned && !Thread.currentThread().isInterrupted()) {
-                    LOG.warn(
-                            "{} has failed, and tries again each minute: {}",
-                            Thread.currentThread().getName(),
-                            e.toString());
+                    LOG.warn("{} has failed, and tries again each minute: {}", name, e.toString());
                 }
                 warned = true;
                 pauseNanos = FAILED_PAUSE_NANOS;

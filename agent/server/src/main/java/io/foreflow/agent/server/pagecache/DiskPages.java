@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves one disk's files into and out of the page cache. It has threads of its own, so a disk that hangs delays no
  * other: one starts reads in the order in which they were asked for, one waits for them, one ends those that were cached,
- * one reads indexes, one refreshes, one drops, and a few check what is cached. Each ends when it has long been idle. A file is open
+ * one reads indexes, one refreshes, one drops, and a few check what is cached. A file is open
  * only while one of them works on it, so a deleted file's space is freed at once.
  */
 final class DiskPages {
@@ -47,13 +47,13 @@ final class DiskPages {
 
     final int number;
 
-    private final ExecutorService starter;
-    private final ExecutorService indexer;
-    private final ExecutorService waiter;
-    private final ExecutorService activator;
-    private final ExecutorService refresher;
-    private final ExecutorService checkers;
-    private final ExecutorService dropper;
+    private final Executor starter;
+    private final Executor indexer;
+    private final Executor waiter;
+    private final Executor activator;
+    private final Executor refresher;
+    private final Executor checkers;
+    private final Executor dropper;
     private final DroppablePages droppable;
     private final PendingDrops drops = new PendingDrops();
     /** Their drops wait, since they could take nothing yet. */
@@ -73,13 +73,13 @@ final class DiskPages {
         this.droppable = droppable;
         number = disk;
         this.lostBytes = lostBytes;
-        starter = Drive.threads("load-" + disk, 1, Integer.MAX_VALUE);
-        indexer = Drive.threads("index-" + disk, 1, Integer.MAX_VALUE);
-        waiter = Drive.threads("await-" + disk, 1, Integer.MAX_VALUE);
-        activator = Drive.threads("activate-" + disk, 1, Integer.MAX_VALUE);
-        refresher = Drive.threads("refresh-" + disk, 1, Integer.MAX_VALUE);
-        checkers = Drive.threads("check-" + disk, CHECKERS_MAX, Integer.MAX_VALUE);
-        dropper = Drive.threads("drop-" + disk, 1, Integer.MAX_VALUE);
+        starter = Drive.threads("load", 1, Integer.MAX_VALUE);
+        indexer = Drive.threads("index", 1, Integer.MAX_VALUE);
+        waiter = Drive.threads("await", 1, Integer.MAX_VALUE);
+        activator = Drive.threads("activate", 1, Integer.MAX_VALUE);
+        refresher = Drive.threads("refresh", 1, Integer.MAX_VALUE);
+        checkers = Drive.threads("check", CHECKERS_MAX, Integer.MAX_VALUE);
+        dropper = Drive.threads("drop", 1, Integer.MAX_VALUE);
     }
 
     CompletableFuture<Long> load(Path path, long start, long end) {

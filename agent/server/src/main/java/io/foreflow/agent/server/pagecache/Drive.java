@@ -1,14 +1,12 @@
 package io.foreflow.agent.server.pagecache;
 
+import io.foreflow.agent.frameworks.files.DiskThreads;
 import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.cost.DiskCost;
 import io.foreflow.agent.scheduler.queue.DiskQueue;
 import io.foreflow.agent.scheduler.queue.Pauses;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,7 @@ final class Drive {
 
     final Device device;
     final DiskQueue order;
-    private final ThreadPoolExecutor writers = threads("flush", WRITERS_MAX, WAITING_MAX);
+    private final Executor writers = threads("flush", WRITERS_MAX, WAITING_MAX);
     private final ReentrantLock line = new ReentrantLock(true);
 
     Drive(Device device) {
@@ -60,17 +58,8 @@ final class Drive {
         }
     }
 
-    /** They end when they have been idle for a minute. */
-    static ThreadPoolExecutor threads(String name, int count, int waitingMax) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                count,
-                count,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(waitingMax),
-                new DefaultThreadFactory(name, true),
-                new ThreadPoolExecutor.DiscardPolicy());
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+    /** Tasks beyond {@code waitingMax} are dropped. */
+    static Executor threads(String kind, int count, int waitingMax) {
+        return new DiskThreads(kind, count, waitingMax)::offer;
     }
 }

@@ -102,8 +102,8 @@ final class EarlyWriteback implements Chore.Round {
     }
 
     @Override
-    public void awaitWork() throws InterruptedException {
-        files.awaitScratch(isNeeded ? 0 : filesLeast);
+    public int scratchFilesNeeded() {
+        return isNeeded ? 0 : filesLeast;
     }
 
     @Override

@@ -84,8 +84,8 @@ final class SpillReadAhead implements Chore.Round {
     }
 
     @Override
-    public void awaitWork() throws InterruptedException {
-        files.awaitScratch(1);
+    public int scratchFilesNeeded() {
+        return 1;
     }
 
     @Override

@@ -41,11 +41,13 @@ final class TaskChores {
         for (int disk = 0; disk < count; disk++) {
             TaskFiles files = disks.get(disk);
             chores.add(new Chore(
-                    "writeback-" + disk,
+                    "writeback",
+                    files,
                     WRITEBACK_SHARE / count,
                     new EarlyWriteback(files, count, () -> DirtyMemory.read(VMSTAT), new WriteStarter(earlyWrites))));
             chores.add(new Chore(
-                    "spills-" + disk,
+                    "spills",
+                    files,
                     SPILL_SHARE / count,
                     new SpillReadAhead(files, () -> spareBytes.getAsLong() / count, readerOn(disk))));
         }
