@@ -42,6 +42,7 @@ def parse_options():
     add("--disk-mb-s", type=float, default=150, help="what one disk reads at best, for the floor (default: 150)")
     add("--spindles", type=int, help="emulated spinning disks for each worker (default: 1 with --hosts, or else 0)")
     add("--spindle-mb", type=int, help="the size of a worker's spindles in all (default: its share of the need)")
+    add("--room", type=int, default=1, metavar="TIMES", help="makes spindles so much larger, with the same seeks")
     add("--firmware", action="append", default=[], metavar="SETTING=NUMBER", help="a setting of the spindles")
     add("--attribute", action="store_true", help="say which kinds of file the spindles' time goes to")
     add("--another-user", action="store_true", help="run the agents as another user than Spark's")

@@ -31,7 +31,10 @@ def device_of(directory):
 
 def make_spindle(directory, size_mb, disk, options):
     settings = disk.firmware | {"flash": int(disk.kind == "flash")}
-    up = [*on_cores(options.rig_cores), KIT / "spindle/device.sh", "up", directory, f"{size_mb}M", *options.firmware]
+    if options.room > 1:
+        settings["span_mb"] = size_mb
+    up = [*on_cores(options.rig_cores), KIT / "spindle/device.sh", "up", directory, f"{size_mb * options.room}M"]
+    up += options.firmware
     up += [f"{name}={value}" for name, value in settings.items()]
     # In a session of its own, or a signal to the benchmark's group would end it while it is mounted.
     made = subprocess.run(up, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, start_new_session=True)

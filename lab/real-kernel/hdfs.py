@@ -83,7 +83,7 @@ class Hdfs:
     def await_data_node(self):
         await_true(lambda: self.programs.has_logged("datanode", "Successfully sent block report"), "the DataNode")
         if not self.programs.has_logged("datanode", "Started plug-in"):
-            raise SystemExit(f"The DataNode would not read ahead. See {self.programs.home}/datanode.log.")
+            raise SystemExit(f"The DataNode would not read ahead. See {self.programs.name_log('datanode')}.")
 
     def upload(self, tables, to, replicas, share, shares):
         nodes = [f"{worker}:{DATA_PORT}{rack}" for worker, rack in self.racks.items()]

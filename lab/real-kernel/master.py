@@ -28,6 +28,7 @@ def lead(options, stack):
     data = None
     if nights := {run.work.seed for run in options.runs if run.work.is_night}:
         data = (AnswersOfFirstRun if options.tables_on_workers else NightData)(options, nights)
+    workers.meet("answers are known")
     workers.meet("prepared")
     for number, run in enumerate(options.runs):
         programs = Programs(options, f"run{number}")

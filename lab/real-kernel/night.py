@@ -103,7 +103,6 @@ class Night:
         for reply in ThreadPoolExecutor(len(self.applications)).map(self.warm_up_one, self.applications):
             if "error" in reply:
                 raise SystemExit(f"The warm-up has failed: {reply['error']}")
-        self.data.await_answers()
 
     def warm_up_one(self, name):
         application = self.applications[name]

@@ -5,8 +5,6 @@ import json
 import os
 import shutil
 import subprocess
-import threading
-from concurrent.futures import Future
 from copy import copy
 
 from hdfs import ARCHIVE, TABLES
@@ -85,23 +83,11 @@ class NightData(Tables):
 
     def __init__(self, options, seeds):
         super().__init__(options)
-        # By seed and job. They are worked out while the tables are loaded, and the first run waits for them.
-        self.answers = Future()
-        threading.Thread(target=self.find_all_answers, args=[seeds], daemon=True).start()
-
-    def await_answers(self):
-        self.answers.result()
+        self.answers = {seed: self.find_answers(seed) for seed in sorted(seeds)}
+        self.programs.tidy()
 
     def right_answers(self, work, _):
-        return self.answers.result()[work.seed]
-
-    def find_all_answers(self, seeds):
-        try:
-            answers = {seed: self.find_answers(seed) for seed in sorted(seeds)}
-            self.programs.tidy()
-            self.answers.set_result(answers)
-        except BaseException as error:
-            self.answers.set_exception(error)
+        return self.answers[work.seed]
 
     def find_answers(self, seed):
         options = self.programs.options
@@ -124,9 +110,6 @@ class AnswersOfFirstRun:
 
     def load(self, hdfs, work):
         """The workers load their shares meanwhile."""
-
-    def await_answers(self):
-        """There is nothing to work out."""
 
     def right_answers(self, work, given):
         file = self.files[work.seed]

@@ -65,6 +65,12 @@ class Programs:
         directory.chmod(0o777)
         return directory
 
+    def name_log(self, log):
+        """As the user finds it. On one machine, a host sees its own folder in the place of the whole scratch."""
+        options = self.options
+        own = options.scratch / options.name if options.hosts else options.scratch
+        return own / self.home.name / f"{log}.log"
+
     def has_logged(self, log, text):
         return text in (self.home / f"{log}.log").read_text(errors="replace")
 
@@ -101,7 +107,7 @@ class Programs:
         with program as process:
             printed = process.communicate(text)[0]
         if process.returncode:
-            raise SystemExit(f"See {self.home / log}.log for why that program failed.")
+            raise SystemExit(f"See {self.name_log(log)} for why that program failed.")
         return printed
 
     def tidy(self):

@@ -7,7 +7,7 @@ import re
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
-from statistics import mean, median
+from statistics import median
 
 import slow_fetches
 import time_table
@@ -36,10 +36,17 @@ def name_shares(shares):
 
 
 def list_seeks(hosts):
-    """Each line is the mean of the workers."""
-    for kind in sorted({kind for host in hosts for kind in host.get("seeks", {})}):
-        size, seeks, seek_s = (mean(host["seeks"].get(kind, {}).get(key, 0) for host in hosts) for key in SEEK_FIGURES)
-        yield f"\n  {kind}: {size / 1e6:.0f} MB, {seeks:.0f} seeks in {seek_s:.1f} s"
+    """Each line has the mean of the workers, and the disk that was busiest."""
+    disks = [(counts["busy_s"], kinds) for host in hosts for counts, kinds in zip(host["disks"], host.get("seeks", []))]
+    busiest = max(disks, key=lambda disk: disk[0], default=(0, {}))[1]
+
+    def add_up(each, kind, parts):
+        size, seeks, seek_s = (sum(kinds.get(kind, {}).get(key, 0) for kinds in each) / parts for key in SEEK_FIGURES)
+        return f"{size / 1e6:.0f} MB, {seeks:.0f} seeks in {seek_s:.1f} s"
+
+    every = [kinds for _, kinds in disks]
+    for kind in sorted({kind for kinds in every for kind in kinds}):
+        yield f"\n  {kind}: {add_up(every, kind, len(hosts))}; the busiest disk {add_up([busiest], kind, 1)}"
 
 
 def name_failure(fetch, job):

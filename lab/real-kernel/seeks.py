@@ -78,12 +78,13 @@ class Attribution(threading.Thread):
     def __init__(self, spindles):
         super().__init__(daemon=True)
         self.layouts = {spindle: Layout((spindle / "backing").stat().st_size) for spindle in spindles}
-        self.totals = defaultdict(Counter)
+        self.totals = {spindle: defaultdict(Counter) for spindle in spindles}
         self.stopped = threading.Event()
 
     def __enter__(self):
         self.collect()
-        self.totals.clear()
+        for totals in self.totals.values():
+            totals.clear()
         self.start()
         return self
 
@@ -91,9 +92,10 @@ class Attribution(threading.Thread):
         self.finish()
 
     def finish(self):
+        """The totals of each spindle."""
         self.stopped.set()
         self.join()
-        return self.totals
+        return list(self.totals.values())
 
     def run(self):
         while not self.stopped.wait(PERIOD_S):
@@ -106,4 +108,4 @@ class Attribution(threading.Thread):
             with open(spindle / "fuse/trace", "rb", buffering=0) as file:
                 trace = file.read(VISITS_MAX * VISIT.size)
             layout.survey(spindle / "mnt")
-            layout.charge(trace, self.totals)
+            layout.charge(trace, self.totals[spindle])

@@ -37,6 +37,8 @@ def is_first(options):
 
 def serve(options, stack):
     master = Member(options.master)
+    # Working them out takes room that the spindles may need.
+    master.meet("answers are known")
     disks = Disks(options, stack)
     tables = None
     if options.tables_on_workers and options.first_night is not None:
