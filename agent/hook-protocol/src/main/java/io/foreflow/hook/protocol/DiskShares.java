@@ -23,9 +23,13 @@ public final class DiskShares {
 
     private final Map<String, DiskPace> byDirectory;
 
+    /** Whether a DataNode's blocks are steered on all of these disks, and so borrow their space already. */
+    public final boolean areBlocksSteered;
+
     /** @param byDirectory by absolute path. Empty where nothing is steered, as in {@code observe} mode */
-    public DiskShares(Map<String, DiskPace> byDirectory) {
+    public DiskShares(Map<String, DiskPace> byDirectory, boolean areBlocksSteered) {
         this.byDirectory = byDirectory;
+        this.areBlocksSteered = areBlocksSteered;
     }
 
     public boolean isEmpty() {
@@ -56,6 +60,7 @@ public final class DiskShares {
                 out.writeInt(directory.getValue().waitMillis);
                 out.writeDouble(directory.getValue().inodes);
             }
+            out.writeBoolean(areBlocksSteered);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -74,6 +79,6 @@ public final class DiskShares {
         for (int left = in.readInt(); left > 0; left--) {
             byDirectory.put(in.readUTF(), new DiskPace(in.readDouble(), in.readInt(), in.readDouble()));
         }
-        return new DiskShares(byDirectory);
+        return new DiskShares(byDirectory, in.readBoolean());
     }
 }

@@ -19,6 +19,8 @@ public final class DiskChoice {
     private final TrialFiles trials;
     private final Random dice;
     private final int drawn;
+    private final long fileBytes;
+    private final FreeSpace space;
     private final double inodesMax;
     private final DiskPace[] paces;
 
@@ -39,7 +41,8 @@ public final class DiskChoice {
         this.drawn = drawn;
         paces = new DiskPace[candidates.count()];
         Arrays.setAll(paces, i -> advice.paceOf(candidates.path(i)));
-        FreeSpace space = new FreeSpace(candidates, i -> speedOf(i) == 0, margin);
+        this.fileBytes = fileBytes;
+        space = new FreeSpace(candidates, i -> speedOf(i) == 0, margin);
         // Small files use inodes up first, so those have the same margin.
         inodesMax = margin
                 + Arrays.stream(paces)
@@ -51,8 +54,8 @@ public final class DiskChoice {
         alternatives.add(drawn);
         for (int i = 0; i < paces.length && paces[drawn] != DiskPace.UNKNOWN && space.canGive(drawn); i++) {
             boolean works = paces[i] != DiskPace.UNKNOWN && speedOf(i) > DiskPace.HUNG.speed;
-            boolean hasRoom = space.canTake(i, fileBytes) && paces[i].inodes <= inodesMax;
-            if (i != drawn && works && hasRoom && !trials.hasJustRefused(candidates.path(i))) {
+            boolean mayHaveRoom = space.canTake(i, fileBytes) && paces[i].inodes <= inodesMax;
+            if (i != drawn && works && mayHaveRoom && !trials.hasJustRefused(candidates.path(i))) {
                 alternatives.add(i);
             }
         }
@@ -68,7 +71,7 @@ public final class DiskChoice {
             boolean leaves = dice.nextDouble() * mean > shares[0];
             Arrays.setAll(shares, i -> leaves ? Math.max(0, shares[i] - mean) : 0);
             int chosen = alternatives.get(draw(shares));
-            if (chosen == drawn || (takesFiles(chosen) && candidates.accepts(chosen))) {
+            if (chosen == drawn || (takesFiles(chosen) && hasRoom(chosen) && candidates.accepts(chosen))) {
                 return chosen;
             }
             alternatives.remove((Integer) chosen);
@@ -95,6 +98,15 @@ public final class DiskChoice {
         return speedOf(directory) > DiskPace.HUNG.speed
                 && paces[directory].inodes <= inodesMax
                 && trials.takesFiles(candidates.path(directory));
+    }
+
+    /** Whether the file leaves it within the margin of the disks that take files. It tries the fuller ones that are sound. */
+    public boolean hasRoom(int directory) {
+        if (directory == drawn) {
+            return true;
+        }
+        space.leaveOutFuller(i -> speedOf(i) < 1 || !trials.takesFiles(candidates.path(i)));
+        return space.canTake(directory, fileBytes);
     }
 
     /** The first if none has any weight. */

@@ -1,6 +1,8 @@
 package io.foreflow.hook.steering;
 
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * The rule that limits how much space steering borrows, for one choice. Moving files does not change the mean free space of
@@ -15,7 +17,7 @@ final class FreeSpace {
     private final double[] free;
     private final double[] total;
     private double smallest = Double.POSITIVE_INFINITY;
-    private int counted;
+    private final int[] counted;
     private double meanFree;
     private double meanPart;
 
@@ -31,22 +33,33 @@ final class FreeSpace {
                 smallest = total[i] > 0 ? Math.min(smallest, total[i]) : smallest;
             }
         }
-        double allTotal = 0;
-        for (int i = 0; i < free.length; i++) {
-            if (free[i] > FREE_PART_MIN * smallest) {
-                counted++;
-                meanFree += usable(free[i]);
-                meanPart += free[i];
-                allTotal += total[i];
+        counted = IntStream.range(0, free.length).filter(i -> free[i] > FREE_PART_MIN * smallest).toArray();
+        leaveOutFuller(i -> false);
+    }
+
+    /** A disk that takes no files limits no job, so it must not lower a mean. It asks only about those that would. */
+    void leaveOutFuller(IntPredicate takesNoFiles) {
+        meanFree = mean(i -> usable(free[i]), i -> 1, takesNoFiles);
+        meanPart = mean(i -> free[i], i -> total[i], takesNoFiles);
+    }
+
+    private double mean(IntToDoubleFunction bytes, IntToDoubleFunction per, IntPredicate takesNoFiles) {
+        int[] disks = counted;
+        while (true) {
+            double mean = IntStream.of(disks).mapToDouble(bytes).sum() / IntStream.of(disks).mapToDouble(per).sum();
+            int[] kept = IntStream.of(disks)
+                    .filter(i -> bytes.applyAsDouble(i) / per.applyAsDouble(i) >= mean || !takesNoFiles.test(i))
+                    .toArray();
+            if (kept.length == disks.length) {
+                return mean;
             }
+            disks = kept;
         }
-        meanFree /= counted;
-        meanPart /= allTotal;
     }
 
     /** Whether the other disks are on average within the margin. Without this, each would be topped up whenever chance had left it behind. */
     boolean canGive(int directory) {
-        return usable(free[directory]) - meanFree <= (counted - 1) * margin * smallest;
+        return usable(free[directory]) - meanFree <= (counted.length - 1) * margin * smallest;
     }
 
     /** Bytes decide when a disk is full, and its part decides when YARN stops using it. */

@@ -8,7 +8,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Fills a host and its unsteered twin until the twin reaches the site's limit. Each seed draws the disks' number, sizes,
@@ -30,7 +29,6 @@ class BorrowedSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a few throws pass the margin slightly", withExceptions = AssertionError.class)
     void steeringKeepsItsMarginWhateverTheHooksDiceSay() {
         IntStream.range(0, 3000).forEach(hooksSeed -> new Twins(775, hooksSeed).play());
     }
@@ -74,7 +72,7 @@ class BorrowedSpaceTest {
                     .toArray();
             host = new ModelDisks(sizes, stock.clone());
             host.dice = new Random(hooksSeed);
-            host.margin = random.nextBoolean() ? DiskChooser.TASKS_MARGIN : DiskChooser.VOLUMES_MARGIN;
+            host.margin = random.nextBoolean() ? DiskChooser.TASKS_MARGIN : DiskChooser.TASKS_MARGIN_BESIDE_BLOCKS;
             limit = List.of(0.0, 0.02, 0.1, 0.1, 0.3, 0.5).get(random.nextInt(6));
             if (random.nextInt(3) == 0) {
                 host.refusing.add(random.nextInt(sizes.length));

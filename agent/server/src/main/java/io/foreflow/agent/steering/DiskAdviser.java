@@ -36,6 +36,7 @@ public final class DiskAdviser {
     private final Audience tasks;
     private final Audience volumes;
     private List<Steered> steered = List.of();
+    private boolean hasDataNode;
     private boolean isRenewing;
 
     /**
@@ -77,7 +78,7 @@ public final class DiskAdviser {
             }
         }
 
-        void review(List<DiskHealth> all) {
+        void review(List<DiskHealth> all, boolean areBlocksSteered) {
             List<DiskPace> paces = Paces.of(all);
             double[] found = DiskPace.sharesAmong(paces);
             boolean differ = Arrays.stream(found).anyMatch(share -> share < 1);
@@ -90,7 +91,7 @@ public final class DiskAdviser {
                 byAnyPath.putIfAbsent(disks.realPathOf(all.get(i)), pace);
                 byAnyPath.put(all.get(i).path(), pace);
             }
-            byte[] next = new DiskShares(byAnyPath).encode();
+            byte[] next = new DiskShares(byAnyPath, areBlocksSteered).encode();
             if (!Arrays.equals(next, body)) {
                 isUneven = differ;
                 body = next;
@@ -126,6 +127,11 @@ public final class DiskAdviser {
         steered = choices;
     }
 
+    /** Whether a DataNode's hook follows the advice now. */
+    public void setHasDataNode(boolean isFollowed) {
+        hasDataNode = isFollowed;
+    }
+
     /** Why the advice cannot be written. Safe from any thread. */
     public Optional<String> problem() {
         return tasks.problem.or(() -> volumes.problem);
@@ -136,8 +142,9 @@ public final class DiskAdviser {
     }
 
     private void review() {
-        tasks.review(steered.contains(Steered.TASKS) ? disks.healthOfShuffles() : List.of());
-        volumes.review(steered.contains(Steered.VOLUMES) ? disks.healthOfTables() : List.of());
+        boolean steersBlocks = steered.contains(Steered.VOLUMES);
+        tasks.review(steered.contains(Steered.TASKS) ? disks.healthOfShuffles() : List.of(), steersBlocks && hasDataNode && disks.allShuffleDisksHaveTables());
+        volumes.review(steersBlocks ? disks.healthOfTables() : List.of(), steersBlocks);
         writeAndKeepRenewing();
     }
 
