@@ -847,7 +847,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [`doctor` said that steered tasks get no hook](doctor-denies-steered-tasks.md)
 - [The hook could take another Spark's version](version-of-another-spark.md)
 - [A forced trial file kept a task from exiting](forced-trial-keeps-task-from-exiting.md)
-- [Steering now and then passes its margin of space](steering-passes-its-margin.md)
+- [A disk that took no files widened the margin of space](steering-passes-its-margin.md)
 
 ### Hooks and fetches
 

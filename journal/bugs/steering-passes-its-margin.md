@@ -1,9 +1,13 @@
-# Steering now and then passes its margin of space
+# A disk that took no files widened the margin of space
 
-**Found by** `BorrowedSpaceTest`, in one run of all the tests.
+**Found by** `BorrowedSpaceTest`, in one run of all the tests. On one of 2,000 model hosts, the fullest disk had 0.1 GB less than [the margin](../borrowing-space.md) allows.
 
-**How it shows.** On one of 2,000 model hosts, the fullest disk had 0.1 GB less than [the margin](../borrowing-space.md) allows. With other throws of the hook's dice, the same host had 1.6 GB less.
+**Cause.** That host's fullest disk refused files, as a read-only one does. It still counted in the mean of the free space, which it lowered by 35 GB, so another disk could fall that much further behind.
+The proof takes the unsteered host's fullest disk to have no more than the mean. That is true only among disks that take files.
 
-**It is open,** and the cause has not been traced.
+**Fix.** Before a file moves, each disk that lowers the mean must have just taken a trial file. One that has not, or that is slow, avoided or hung and so is not tried, is left out. That can only raise the mean.
+A first try left a disk out of both means, in bytes and in parts, if it lowered either. That failed in the same way, since a large slow disk lowered one and raised the other.
 
-**Test.** The hook's dice were not seeded, so the test failed only now and then. They now are, and the 2,000 hosts pass with their own seeds for dice. `steeringKeepsItsMarginWhateverTheHooksDiceSay` plays that host with 3,000 sets of throws and the same checks, and is expected to fail. Nobody else has read this change.
+**Cost.** A JVM that moves files tries the fuller half of its disks too, at most four times a second.
+
+**Test.** `steeringKeepsItsMarginWhateverTheHooksDiceSay` plays that host with 3,000 sets of throws.

@@ -64,7 +64,14 @@ public final class DiskChooser {
         DiskShares current = advice.current();
         return current == null
                 ? null
-                : new DiskChoice(current, candidates, drawn, fileBytes, marginUnder(current), trials, ThreadLocalRandom.current());
+                : new DiskChoice(
+                        current,
+                        candidates,
+                        drawn,
+                        fileBytes,
+                        marginUnder(current),
+                        trials,
+                        ThreadLocalRandom.current());
     }
 
     private double marginUnder(DiskShares current) {

@@ -33,7 +33,9 @@ final class FreeSpace {
                 smallest = total[i] > 0 ? Math.min(smallest, total[i]) : smallest;
             }
         }
-        counted = IntStream.range(0, free.length).filter(i -> free[i] > FREE_PART_MIN * smallest).toArray();
+        counted = IntStream.range(0, free.length)
+                .filter(i -> free[i] > FREE_PART_MIN * smallest)
+                .toArray();
         leaveOutFuller(i -> false);
     }
 
@@ -46,7 +48,8 @@ final class FreeSpace {
     private double mean(IntToDoubleFunction bytes, IntToDoubleFunction per, IntPredicate takesNoFiles) {
         int[] disks = counted;
         while (true) {
-            double mean = IntStream.of(disks).mapToDouble(bytes).sum() / IntStream.of(disks).mapToDouble(per).sum();
+            double mean = IntStream.of(disks).mapToDouble(bytes).sum()
+                    / IntStream.of(disks).mapToDouble(per).sum();
             int[] kept = IntStream.of(disks)
                     .filter(i -> bytes.applyAsDouble(i) / per.applyAsDouble(i) >= mean || !takesNoFiles.test(i))
                     .toArray();

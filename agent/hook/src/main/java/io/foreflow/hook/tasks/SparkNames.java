@@ -68,7 +68,8 @@ final class SparkNames {
                 int checksum = checksumAlgorithm == null ? index : directoryOf(stem + "checksum." + checksumAlgorithm);
                 if (Math.min(choice.speedOf(index), choice.speedOf(checksum)) >= leastSpeed
                         && (id == taskId
-                                || (IntStream.of(directory, index, checksum).allMatch(choice::takesFiles) && choice.hasRoom(directory)))) {
+                                || (IntStream.of(directory, index, checksum).allMatch(choice::takesFiles)
+                                        && choice.hasRoom(directory)))) {
                     return id;
                 }
             }

@@ -24,7 +24,9 @@ public final class MockAdviser implements AutoCloseable {
         this(hookDirectory, name, false, directories, shares);
     }
 
-    public MockAdviser(Path hookDirectory, String name, boolean areBlocksSteered, List<Path> directories, double... shares) throws IOException {
+    public MockAdviser(
+            Path hookDirectory, String name, boolean areBlocksSteered, List<Path> directories, double... shares)
+            throws IOException {
         Files.setAttribute(Files.createDirectories(Door.in(hookDirectory)), "unix:mode", 0755);
         Map<String, DiskPace> byDirectory = new HashMap<>();
         for (int i = 0; i < shares.length; i++) {

@@ -71,7 +71,8 @@ class DiskChooserTest {
     }
 
     private static int pickOf(DiskChooser chooser, Candidates disks) {
-        return Objects.requireNonNull(await().until(() -> chooser.consider(disks, 0, 0), Objects::nonNull)).pick();
+        return Objects.requireNonNull(await().until(() -> chooser.consider(disks, 0, 0), Objects::nonNull))
+                .pick();
     }
 
     /** That hook reads the length of a list first, and steers nothing if it is empty. */

@@ -146,7 +146,8 @@ public final class DiskMonitor {
     }
 
     public boolean allShuffleDisksHaveTables() {
-        List<MeasuredDevice> all = directories.stream().map(directory -> directory.device).toList();
+        List<MeasuredDevice> all =
+                directories.stream().map(directory -> directory.device).toList();
         return all.subList(shuffleDirectories, all.size()).containsAll(all.subList(0, shuffleDirectories));
     }
 

@@ -143,7 +143,9 @@ public final class DiskAdviser {
 
     private void review() {
         boolean steersBlocks = steered.contains(Steered.VOLUMES);
-        tasks.review(steered.contains(Steered.TASKS) ? disks.healthOfShuffles() : List.of(), steersBlocks && hasDataNode && disks.allShuffleDisksHaveTables());
+        tasks.review(
+                steered.contains(Steered.TASKS) ? disks.healthOfShuffles() : List.of(),
+                steersBlocks && hasDataNode && disks.allShuffleDisksHaveTables());
         volumes.review(steersBlocks ? disks.healthOfTables() : List.of(), steersBlocks);
         writeAndKeepRenewing();
     }
