@@ -132,9 +132,13 @@ final class Kernel {
     /**
      * Whether reading the range would wait for no disk. Of over 16 MB it tries pieces, evenly spread. Unlike {@link #cachedPages} it
      * works on other users' files, and does not count pages that are still on their way. Some kernels start to read the piece that is
-     * missing, so the first is one page. It is false before Linux 4.14, and on a file system that cannot tell.
+     * missing, which costs a seek. So it first asks, where Linux tells, and its first piece is one page. It is false before Linux 4.14, and on a file system that cannot tell.
      */
     static boolean canReadAtOnce(RegularFile file, long start, long end) {
+        BitSet first = start == end ? null : cachedPages(file, start, 1, 2);
+        if (first != null && first.isEmpty()) {
+            return false;
+        }
         readNoFurther(file);
         long stepBytes = Math.max(CHECK_PIECE_BYTES, (end - start) / CHECK_PIECES_MAX);
         boolean isCached = start == end || readsAtOnce(file, start, 1);

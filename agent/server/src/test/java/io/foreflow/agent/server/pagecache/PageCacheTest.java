@@ -70,6 +70,16 @@ class PageCacheTest {
     }
 
     @Test
+    void aCheckOfAColdBlockCostsItsDiskNoSeekWhereLinuxTellsWhatIsCached() throws IOException {
+        DiskFiles.evict(file);
+
+        assertThat(cache.isCached(new Range(0, file, 0, MIB)).join()).isFalse();
+        assertThat(cache.isCached(new Range(0, file, 3 * MIB + 1, MIB)).join()).isFalse();
+
+        assertThat(DiskFiles.loadedBytes(file, 0, 24 * MIB)).isZero();
+    }
+
+    @Test
     void aDirectoryWhoseDiskIsReplacedGetsAQueueWithTheNewDisksCost() {
         FakeTimers timers = new FakeTimers();
         DiskMonitor monitor = FakeDisk.monitorOf(List.of(file.resolveSibling("unread")), List.of(), timers);
