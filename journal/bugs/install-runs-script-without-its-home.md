@@ -6,8 +6,8 @@
 
 **Cause.** Spark's start scripts set that variable first, and the check did not.
 
-**Fix.** A variable that the scripts use and never assign, and whose name ends like a folder's, is set to a path below `/dev/null`. Guessing the true home was not tried, since a unit may set any variable.
+**Fix.** `install` [runs nothing of the site's](../editing-a-sites-files.md). A first fix set each unassigned variable whose name ended like a folder's to a path below `/dev/null`, which missed `$SITE_SCRATCH` and the scripts that a script includes.
 
-**Limit.** The check still runs the site's scripts, with their effects. A folder's variable with another kind of name, or one that only a script which they include uses, stays empty. Running them on read-only mounts would end that, and has not been tried.
+**Cost.** A script that returns early under a condition gets the block and no warning, and only `status` shows that its server lacks the hook.
 
-**Test.** `HookingTest.aFolderThatOnlyTheServersStartNamesIsNotTakenForTheRoot`.
+**Test.** `HookingTest.checkingAScriptDeletesNothingThroughAnyVariableThatItsCallerSets`.

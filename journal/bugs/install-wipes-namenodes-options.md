@@ -6,8 +6,8 @@
 
 **Cause.** Any text that ended in `HADOOP_NAMENODE_OPTS=` was taken for proof that this variable was in force. The added line then set it, and Hadoop put it in the place of `HDFS_NAMENODE_OPTS`.
 
-**Fix.** The added lines look at each start which variable is set, and `install` [tries them before it saves](../editing-a-sites-files.md). Run again, it replaces the line of 0.4.0.
+**Fix.** The added lines look at each start which variable is set, and [only add to it](../editing-a-sites-files.md). Run again, `install` replaces the line of 0.4.0.
 
-**Cost.** `install` runs the site's script three times, as the server's user. It refuses a script that returns or exits early.
+**Cost.** `install` refuses a script that always returns or exits early.
 
 **Test.** `HookingTest`, `RandomSitesIT` and `InstallFaultsIT.anUpgradeGivesANameNodeBackTheOptionsThatRelease040TookAway`.

@@ -197,16 +197,13 @@ install_agent() {
     start agent "$user" "$@"
 }
 
-# add_hook SERVER DIR PATTERN OPTION...: for the next start of the servers whose classes match.
+# add_hook SERVER DIR OPTION...: for that server's next start.
 add_hook() {
-    kind=$1 directory=$2 owner=$(owners_of "$3" | head -n 1)
-    shift 3
-    "$home/foreflow" setup hook "$kind" "$directory" --jar "$home/agent/foreflow-hook.jar" --dir "$meeting" --host "$(uname -n)" \
-        ${owner:+--user "$owner"} --or-user "$(id -nu "$(id -u "$user")")" "$@"
+    "$home/foreflow" setup hook "$@" --jar "$home/agent/foreflow-hook.jar" --dir "$meeting" --host "$(uname -n)"
 }
 
 load_hook() {
-    add_hook "$server" "$conf" "$servers" ${steer:+--steer-tasks}
+    add_hook "$server" "$conf" ${steer:+--steer-tasks}
     for pid in $(find_java "$servers"); do
         run_as "$user" "$home/foreflow" hook --dir "$meeting" --attach "$pid" ${steer:+--steer-tasks} ||
             echo "install: process $pid gets ${steer:+all of }the hook only when it is next started" >&2
@@ -214,7 +211,7 @@ load_hook() {
 }
 
 load_name_node_hook() {
-    add_hook namenode "$name_node" "$name_nodes"
+    add_hook namenode "$name_node"
     for pid in $(find_java "$name_nodes"); do
         run_as "$(stat -c %U "/proc/$pid")" "$home/foreflow" hook --dir "$meeting" --attach "$pid" ||
             echo "install: process $pid gets the hook only when it is next started" >&2
@@ -224,7 +221,7 @@ load_name_node_hook() {
 # Its lines follow a change of the agent's settings. Release 0.4.0 named its directory only in those, and only on a host with no disks.
 renew_name_node_hook() {
     known=$(cat "$name_node_record" 2>/dev/null) || [ "$server" != none ] || known=$conf
-    [ ! -d "$known" ] || add_hook namenode "$known" "$name_nodes" --only-renew
+    [ ! -d "$known" ] || add_hook namenode "$known" --only-renew
 }
 
 # One folder serves all hosts, so its settings may name disks that a NameNode's own host lacks. A worker that is only stopped has them.

@@ -296,7 +296,7 @@ class InstallFaultsIT {
     void hostsThatShareTheFrameworksDirectoryLeaveEachOthersDraftsAlone() throws Exception {
         assertThat(onHost("""
                         touch first; stand_in uname 'echo ${HOST:-one}'
-                        stand_in runuser "[ \\$4 != bash ] || ! rm $PWD/first 2>/dev/null || (cd $PWD; HOST=two foreflow-test/install --user spark agent >&2); shift 3; exec \\"\\$@\\""
+                        stand_in bash "case \\$* in *.one.new) ! rm $PWD/first 2>/dev/null || (cd $PWD; HOST=two foreflow-test/install --user spark agent >&2) ;; esac; exec /bin/bash \\"\\$@\\""
                         put_in; test ! -e first; starts SPARK_WORKER_OPTS; starts SPARK_SHUFFLE_OPTS
                         """)).endsWith("hooked\nhooked\n");
     }

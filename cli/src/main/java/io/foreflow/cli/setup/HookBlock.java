@@ -62,6 +62,10 @@ final class HookBlock {
         return "[ -n \"${" + name + ":-}\" ]";
     }
 
+    boolean isEmpty() {
+        return lines.isEmpty();
+    }
+
     /** @param isNewFile whether the script is there only for these lines */
     String appendTo(String script, boolean isNewFile) {
         return lines.isEmpty()

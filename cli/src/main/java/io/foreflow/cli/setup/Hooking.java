@@ -1,6 +1,7 @@
 package io.foreflow.cli.setup;
 
-import io.foreflow.cli.setup.Bash.Outcome;
+import io.foreflow.agent.conf.HookOption;
+import io.foreflow.agent.conf.ShellVariables;
 import io.foreflow.cli.setup.Server.Variable;
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
@@ -8,47 +9,52 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 
 /**
- * Gives a server the hook at its next start. The server's scripts are run with and without the change, which is saved only if the
- * hook's options are the whole difference.
+ * Gives a server the hook at its next start, by lines that only add to its options. The site's scripts are read and never run, since
+ * they may delete files by variables that only the server's unit sets.
  *
  * @param directory the server's settings
- * @param user who runs the server
  * @param meeting where hooks find the agent
  */
-record Hooking(Server server, Path directory, String user, Path jar, Path meeting, String host) {
-    private static final Pattern WORD = Pattern.compile("[^ \t\n]+");
-    private static final Predicate<String> LOADS_HOOK =
-            Pattern.compile("-javaagent:[^=]*foreflow-hook[^/=]*\\.jar").asPredicate();
-
+record Hooking(Server server, Path directory, Path jar, Path meeting, String host) {
     /** Tasks that an earlier run had steered stay so. Returns what to tell the operator, if anything has changed. */
     Optional<String> apply(boolean steersTasks) throws InterruptedException {
         try {
-            Path named = findHookedScript().orElseGet(this::findLastScript);
+            Path named = findLastScript();
+            List<Script> hooked = findHookedScripts();
             try (Script script = new Script(named, host)) {
-                return change(named, script, steersTasks || HookBlock.steersIn(script.text));
+                boolean steers = steersTasks || hooked.stream().anyMatch(each -> HookBlock.steersIn(each.text));
+                // Hosts may share a directory that only one of them can write.
+                if (!script.canBeChanged()
+                        && blockFor(read(UnaryOperator.identity()), steers).isEmpty()) {
+                    return Optional.empty();
+                }
+                Optional<String> news = change(named, script, steers);
+                // Lines in an earlier script would keep the last one from giving an empty variable its default.
+                for (Script earlier : hooked) {
+                    if (!earlier.file.equals(script.file)) {
+                        Unhooking.unhook(earlier);
+                    }
+                }
+                return news;
             }
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot add the hook in " + directory, e);
         }
     }
 
-    Optional<Path> findHookedScript() throws IOException {
+    List<Script> findHookedScripts() throws IOException {
+        List<Script> hooked = new ArrayList<>();
         for (Path candidate : ownScripts()) {
-            if (HookBlock.isIn(new Script(candidate, host).text)) {
-                return Optional.of(candidate);
+            Script script = new Script(candidate, host);
+            if (HookBlock.isIn(script.text)) {
+                hooked.add(script);
             }
         }
-        return Optional.empty();
+        return hooked;
     }
 
     private Path findLastScript() {
@@ -65,115 +71,54 @@ record Hooking(Server server, Path directory, String user, Path jar, Path meetin
 
     private Optional<String> change(Path named, Script script, boolean steersTasks)
             throws IOException, InterruptedException {
-        // Hosts may share a directory that only one of them can write.
-        if (!script.canBeChanged() && hasHook(run(named, script.file), steersTasks)) {
-            return Optional.empty();
-        } else if (!script.draftWithoutBlock()) {
+        if (!script.draftWithoutBlock()) {
             throw refusal(named, "a condition of the site's encloses the lines that install wrote");
         }
-        Outcome before = run(named, script.draft);
-        String option = "-javaagent:" + jar + "=" + meeting;
-        HookBlock block = new HookBlock();
-        for (Variable variable : server.variables) {
-            if (optionsOf(variable, before).stream().noneMatch(LOADS_HOOK)) {
-                block.addHook(variable, jar, option);
+        String own = HookBlock.removeFrom(script.text);
+        ShellVariables site = read(HookBlock::removeFrom);
+        HookBlock block = blockFor(site, steersTasks);
+        String next = block.appendTo(own, !script.exists || HookBlock.madeFile(script.text));
+        if (!block.isEmpty()) {
+            if (!script.endsCleanly(own)) {
+                throw refusal(named, "Bash cannot parse it, or would take further lines for part of its last command");
+            } else if (new ShellVariables(named, own).alwaysEndsEarly()) {
+                throw refusal(named, "it returns or exits before its end");
+            } else if (server.variables.stream().flatMap(Variable::names).anyMatch(site::mayBeReadOnly)) {
+                throw refusal(named, "the server's scripts make its options read-only");
             }
         }
-        Variable launcher = server.variables.get(0);
-        if (steersTasks && !optionsOf(launcher, before).contains(HookBlock.STEERING)) {
-            block.addSteering(launcher);
-        }
-        String own = HookBlock.removeFrom(script.text);
-        String next = block.appendTo(own, !script.exists || HookBlock.madeFile(script.text));
-        script.writeDraft(next);
-        Outcome after = run(named, script.draft);
-        if (!hasHook(after, steersTasks)) {
-            throw refusal(named, "lines at its end do not reach the server's options" + complaintsOf(after));
-        }
-        script.writeDraft(own);
-        findOtherChange(before, after, run(named, script.draft), Set.of(option, HookBlock.STEERING))
-                .ifPresent(name -> {
-                    throw refusal(named, "lines at its end would change " + name + " by more than the hook");
-                });
         if (next.equals(script.text)) {
             return Optional.empty();
         }
         script.writeDraft(next);
         script.saveDraft();
-        return Optional.of((next.equals(own) ? "Left the hook to the site's own lines in " : "Added the hook to ")
+        return Optional.of((block.isEmpty() ? "Left the hook to the site's own lines in " : "Added the hook to ")
                 + named + ", for the server's next start.");
     }
 
-    private boolean hasHook(Outcome outcome, boolean steersTasks) {
-        return server.variables.stream().allMatch(variable -> optionsOf(variable, outcome).stream()
-                        .anyMatch(LOADS_HOOK))
-                && (!steersTasks || optionsOf(server.variables.get(0), outcome).contains(HookBlock.STEERING));
-    }
-
-    private Outcome run(Path named, Path inItsPlace) throws IOException, InterruptedException {
-        List<Path> scripts = server.scripts.stream()
-                .map(directory::resolve)
-                .map(each -> each.equals(named) ? inItsPlace : each)
-                .filter(Files::exists)
-                .toList();
-        Outcome outcome = Bash.source(scripts, user, Map.of(server.directoryVariable, directory.toString()));
-        if (!outcome.hasFinished()) {
-            throw refusal(
-                    named, "the server's scripts exit when the user " + user + " runs them" + complaintsOf(outcome));
-        }
-        return outcome;
-    }
-
-    /**
-     * Words that hold the time, a process id or a random number differ at each run. Those also differ between the two runs without
-     * the change, one before the run with it and one after.
-     */
-    private Optional<String> findOtherChange(Outcome before, Outcome after, Outcome again, Set<String> ours) {
-        Map<String, List<String>> first = wordsInForce(before, ours);
-        Map<String, List<String>> changed = wordsInForce(after, ours);
-        Map<String, List<String>> last = wordsInForce(again, ours);
-        Set<String> names = new TreeSet<>(first.keySet());
-        names.addAll(changed.keySet());
-        return names.stream()
-                .filter(name -> !agrees(
-                        first.getOrDefault(name, List.of()),
-                        changed.getOrDefault(name, List.of()),
-                        last.getOrDefault(name, List.of())))
-                .findFirst();
-    }
-
-    private static boolean agrees(List<String> first, List<String> changed, List<String> last) {
-        return changed.equals(last)
-                || (changed.size() == first.size()
-                        && IntStream.range(0, first.size())
-                                .filter(i -> last.size() != first.size()
-                                        || first.get(i).equals(last.get(i)))
-                                .allMatch(i -> first.get(i).equals(changed.get(i))));
-    }
-
-    private Map<String, List<String>> wordsInForce(Outcome outcome, Set<String> leftOut) {
-        Map<String, List<String>> words = new TreeMap<>();
-        outcome.variables().forEach((name, value) -> words.put(name, wordsOf(value)));
+    /** What the options lack. An option of the site's that cannot be seen is given a second time, which the hook ignores. */
+    private HookBlock blockFor(ShellVariables site, boolean steersTasks) {
+        HookBlock block = new HookBlock();
         for (Variable variable : server.variables) {
-            variable.oldName().ifPresent(words::remove);
-            words.put(variable.name(), optionsOf(variable, outcome));
+            if (!HookOption.isIn(variable.textIn(site))) {
+                block.addHook(variable, jar, "-javaagent:" + jar + "=" + meeting);
+            }
         }
-        words.values().forEach(each -> each.removeAll(leftOut));
-        return words;
+        Variable launcher = server.variables.get(0);
+        if (steersTasks && !launcher.textIn(site).contains(HookBlock.STEERING)) {
+            block.addSteering(launcher);
+        }
+        return block;
     }
 
-    private static List<String> optionsOf(Variable variable, Outcome outcome) {
-        return wordsOf(variable.valueIn(outcome.variables()));
-    }
-
-    private static List<String> wordsOf(String value) {
-        List<String> words = new ArrayList<>();
-        WORD.matcher(value).results().forEach(word -> words.add(word.group()));
-        return words;
-    }
-
-    private static String complaintsOf(Outcome outcome) {
-        return outcome.complaints().isEmpty() ? "" : " (" + outcome.complaints() + ")";
+    private ShellVariables read(UnaryOperator<String> edit) throws IOException {
+        List<String> texts = new ArrayList<>();
+        for (String name : server.scripts) {
+            if (Files.exists(directory.resolve(name))) {
+                texts.add(edit.apply(new Script(directory.resolve(name), host).text));
+            }
+        }
+        return new ShellVariables(directory, String.join("\n", texts));
     }
 
     private static BadInputException refusal(Path script, String cause) {

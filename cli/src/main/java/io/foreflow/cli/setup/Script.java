@@ -10,11 +10,12 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A script of the site's, and a draft beside it that can be tried before it takes the script's place. Its text has a character
+ * A script of the site's, and a draft beside it that can be parsed before it takes the script's place. Its text has a character
  * for each byte, whatever the encoding. Links to it, its owner and its rights stay.
  */
 final class Script implements AutoCloseable {
@@ -46,7 +47,23 @@ final class Script implements AutoCloseable {
     /** Drafts the script without the lines of {@code install}. Returns false if the site's own lines cannot do without them. */
     boolean draftWithoutBlock() throws IOException, InterruptedException {
         writeDraft(HookBlock.removeFrom(text));
-        return Bash.canParse(draft) || !exists || !Bash.canParse(file);
+        return canParse(draft) || !exists || !canParse(file);
+    }
+
+    /** Whether a line after this text would be a command of its own, and not part of a quote, a here-document or its last line. */
+    boolean endsCleanly(String before) throws IOException, InterruptedException {
+        writeDraft("{ :\n" + before + "\n}\n");
+        return canParse(draft);
+    }
+
+    /** Asks Bash, which Spark's and Hadoop's start scripts use. It runs nothing of the script. */
+    private static boolean canParse(Path script) throws IOException, InterruptedException {
+        return new ProcessBuilder("bash", "-O", "extglob", "-n", script.toString())
+                        .redirectErrorStream(true)
+                        .redirectOutput(Redirect.DISCARD)
+                        .start()
+                        .waitFor()
+                == 0;
     }
 
     void saveDraft() throws IOException {

@@ -1,25 +1,23 @@
 package io.foreflow.cli.setup;
 
+import io.foreflow.agent.conf.ShellVariables;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The servers that {@code install} gives the hook, and where their own start scripts look for JVM options. */
 enum Server {
     /** Spark's shuffle service runs in the worker, or in a process of its own. */
     SPARK(
-            "SPARK_CONF_DIR",
             List.of("spark-env.sh"),
             "spark-env.sh",
             new Variable("SPARK_WORKER_OPTS", Optional.empty(), ""),
             new Variable("SPARK_SHUFFLE_OPTS", Optional.empty(), "")),
     NODEMANAGER(
-            "HADOOP_CONF_DIR",
             List.of("hadoop-env.sh", "yarn-env.sh"),
             "yarn-env.sh",
             new Variable("YARN_NODEMANAGER_OPTS", Optional.of("HADOOP_NODEMANAGER_OPTS"), "")),
     NAMENODE(
-            "HADOOP_CONF_DIR",
             List.of("hadoop-env.sh", "hdfs-env.sh"),
             "hadoop-env.sh",
             new Variable(
@@ -32,17 +30,18 @@ enum Server {
      * @param byDefault what the JVM gets if both are empty
      */
     record Variable(String name, Optional<String> oldName, String byDefault) {
-        String valueIn(Map<String, String> environment) {
-            return oldName.map(environment::get)
-                    .filter(value -> !value.isEmpty())
-                    .or(() -> Optional.ofNullable(environment.get(name)))
-                    .filter(value -> !value.isEmpty())
-                    .orElse(byDefault);
+        Stream<String> names() {
+            return Stream.concat(oldName.stream(), Stream.of(name));
+        }
+
+        /** As the scripts write it, with what depends on a variable or a command unexpanded. */
+        String textIn(ShellVariables scripts) {
+            return names().map(scripts::textOf)
+                    .filter(text -> !text.isEmpty())
+                    .findFirst()
+                    .orElse("");
         }
     }
-
-    /** Names the directory of settings while the scripts run. */
-    final String directoryVariable;
 
     /** In the order in which one shell runs them. */
     @SuppressWarnings("ImmutableEnumChecker")
@@ -54,8 +53,7 @@ enum Server {
     @SuppressWarnings("ImmutableEnumChecker")
     final List<Variable> variables;
 
-    Server(String directoryVariable, List<String> scripts, String usualScript, Variable... variables) {
-        this.directoryVariable = directoryVariable;
+    Server(List<String> scripts, String usualScript, Variable... variables) {
         this.scripts = scripts;
         this.usualScript = usualScript;
         this.variables = List.of(variables);

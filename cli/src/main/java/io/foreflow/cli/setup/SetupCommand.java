@@ -1,6 +1,5 @@
 package io.foreflow.cli.setup;
 
-import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.conf.FrameworkSection;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.server.AgentConfig;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -73,38 +71,20 @@ public final class SetupCommand {
         System.out.print(SettingsFile.read(file, AgentConfig.class).textWith(replaced));
     }
 
-    @Command(name = "hook", description = "Add the hook to a server's script, if that changes nothing else.")
+    @Command(name = "hook", description = "Add the hook to a server's script.")
     void hook(
             Server server,
             Path directory,
             @Option(names = "--jar", required = true) Path jar,
             @Option(names = "--dir", required = true) Path meeting,
             @Option(names = "--host", required = true) String host,
-            @Option(names = "--user", description = "Who runs the server now.") Optional<String> running,
-            @Option(names = "--or-user", required = true) String otherwise,
             @Option(names = "--steer-tasks") boolean steersTasks,
             @Option(names = "--only-renew", description = "Do nothing unless install has added it before.")
                     boolean onlyRenews)
             throws IOException, InterruptedException {
-        String user = running.or(() -> server == Server.NAMENODE ? findOwnerOfNames(directory) : Optional.empty())
-                .orElse(otherwise);
-        Hooking hooking = new Hooking(server, directory, user, jar, meeting, host);
-        if (!onlyRenews || hooking.findHookedScript().isPresent()) {
+        Hooking hooking = new Hooking(server, directory, jar, meeting, host);
+        if (!onlyRenews || !hooking.findHookedScripts().isEmpty()) {
             hooking.apply(steersTasks).ifPresent(System.out::println);
-        }
-    }
-
-    private static Optional<String> findOwnerOfNames(Path directory) {
-        try {
-            for (Path names :
-                    FrameworkConf.read(directory, Optional.of(Framework.HADOOP)).nameNodeDirectories()) {
-                if (Files.exists(names)) {
-                    return Optional.of(Files.getOwner(names).getName());
-                }
-            }
-            return Optional.empty();
-        } catch (IOException | BadInputException unknown) {
-            return Optional.empty();
         }
     }
 

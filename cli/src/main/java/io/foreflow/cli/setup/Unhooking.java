@@ -24,14 +24,22 @@ final class Unhooking {
         }
         List<Path> changed = new ArrayList<>();
         for (Path file : scripts) {
-            try (Script script = new Script(file, host)) {
-                if (HookBlock.isIn(script.text) && script.draftWithoutBlock()) {
-                    script.saveDraft();
-                    changed.add(file);
-                }
+            if (unhook(new Script(file, host))) {
+                changed.add(file);
             }
         }
         return changed;
+    }
+
+    /** Returns whether it has changed the script, which it closes. */
+    static boolean unhook(Script script) throws IOException, InterruptedException {
+        try (script) {
+            boolean changes = HookBlock.isIn(script.text) && script.draftWithoutBlock();
+            if (changes) {
+                script.saveDraft();
+            }
+            return changes;
+        }
     }
 
     /** Each once, and by its real name. One that is missing may have left a draft. */

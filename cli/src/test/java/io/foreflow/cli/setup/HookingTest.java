@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HookingTest {
     @TempDir
@@ -59,27 +58,57 @@ class HookingTest {
                 .isEqualTo("-Xmx9g " + option);
     }
 
-    /** With an empty variable these would be the machine's own folders, such as /tmp. */
-    @ParameterizedTest
-    @ValueSource(strings = {"$SPARK_HOME", "${SPARK_HOME}", "$SITE_SCRATCH_DIR"})
-    void aFolderThatOnlyTheServersStartNamesIsNotTakenForTheRoot(String folder) throws Exception {
-        Path bystander = write("bystander", "");
-        write("spark-env.sh", "rm -f " + folder + bystander + "\nset -u\nSPARK_LOG_DIR=" + folder + "/logs\nset +u\n");
+    @Test
+    void aScriptThatIsAddedLaterTakesOverTheHookAndKeepsItsDefault() throws Exception {
+        Path first = write("hadoop-env.sh", "A=1\n");
+        hook(Server.NAMENODE);
+        write("hdfs-env.sh", "HDFS_NAMENODE_OPTS=${HDFS_NAMENODE_OPTS:--Xmx9g}\n");
 
-        hook(Server.SPARK);
+        hook(Server.NAMENODE);
 
-        assertThat(bystander).exists();
+        assertThat(first).hasContent("A=1\n");
+        assertThat(expand("$HDFS_NAMENODE_OPTS", "hadoop-env.sh", "hdfs-env.sh"))
+                .isEqualTo("-Xmx9g " + option);
     }
 
-    @Test
-    @ExpectedToFail(value = "only its name shows that a variable is a folder's", withExceptions = AssertionError.class)
-    void checkingAScriptDeletesNothingThroughAnyVariableThatItsCallerSets() throws Exception {
-        Path bystander = write("bystander", "");
-        write("spark-env.sh", "rm -f $SITE_SCRATCH" + bystander + "\n");
+    /** Only the server's start script or unit sets these variables. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rm -f $SPARK_HOME%s",
+                "rm -f $SITE_SCRATCH%s",
+                "/bin/rm -f ${SITE_SCRATCH:-}%s",
+                ": >$SITE_SCRATCH%s",
+                "A=$(find $SITE_SCRATCH%s -delete)"
+            })
+    void checkingAScriptDeletesNothingThroughAnyVariableThatItsCallerSets(String line) throws Exception {
+        Path bystander = write("bystander", "kept");
+        Path script = write("spark-env.sh", line.formatted(bystander) + "\n");
+
+        hook(Server.SPARK);
+        assertThat(script).content().contains(option);
+        unhook();
+
+        assertThat(bystander).hasContent("kept");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "set -u\nSPARK_LOG_DIR=$SITE_SCRATCH/logs\n",
+                "[ -z \"$SITE_IS_LOADED\" ] || return\n",
+                "if [ -z \"$SITE_SCRATCH\" ]; then\n  exit 1\nfi\n",
+                "die() {\n  exit 1\n}\n",
+                ": <<NOTE\nexit\nNOTE\n",
+                "readonly SITE=1\n"
+            })
+    void aScriptThatRunsToItsEndUnderTheServersUnitIsHooked(String text) throws Exception {
+        write("unit.sh", "SITE_SCRATCH=/scratch");
+        write("spark-env.sh", text);
 
         hook(Server.SPARK);
 
-        assertThat(bystander).exists();
+        assertThat(expand("$SPARK_WORKER_OPTS", "unit.sh", "spark-env.sh")).isEqualTo(option);
     }
 
     @Test
@@ -98,6 +127,8 @@ class HookingTest {
                 "exit 1\n",
                 "cat <<EOF\n",
                 "readonly SPARK_WORKER_OPTS=-Xmx9g\n",
+                "declare -rx SPARK_SHUFFLE_OPTS=-Xmx9g\n",
+                "true &&\n",
                 "SPARK_WORKER_OPTS=\"-Xmx9g\n",
                 "export SPARK_DAEMON_MEMORY=9g\\"
             })
@@ -198,8 +229,7 @@ class HookingTest {
     }
 
     private void hook(Server server) throws Exception {
-        new Hooking(server, directory, System.getProperty("user.name"), jar, Path.of("/run/foreflow"), "a")
-                .apply(false);
+        new Hooking(server, directory, jar, Path.of("/run/foreflow"), "a").apply(false);
     }
 
     private void unhook() throws Exception {

@@ -120,13 +120,13 @@ public final class FrameworkConf {
     /** The JVM options of the process that holds the shuffle service, with the variables that are in doubt unexpanded. */
     public String serviceOptions() {
         if (!isOnYarn()) {
-            return textOf(environment, "SPARK_DAEMON_JAVA_OPTS") + " " + textOf(environment, serviceVariable());
+            return environment.textOf("SPARK_DAEMON_JAVA_OPTS") + " " + environment.textOf(serviceVariable());
         }
         ShellVariables scripts = scriptsIn(hadoopDirectory, "hadoop-env.sh", "yarn-env.sh");
-        String own = textOf(scripts, "YARN_OPTS") + " " + textOf(scripts, serviceVariable());
+        String own = scripts.textOf("YARN_OPTS") + " " + scripts.textOf(serviceVariable());
         // Hadoop's yarn-config.sh puts YARN_OPTS, if that is set, in the place of HADOOP_OPTS.
-        return textOf(scripts, "YARN_OPTS").isEmpty() || own.contains("HADOOP_OPTS")
-                ? textOf(scripts, "HADOOP_OPTS") + " " + own
+        return scripts.textOf("YARN_OPTS").isEmpty() || own.contains("HADOOP_OPTS")
+                ? scripts.textOf("HADOOP_OPTS") + " " + own
                 : own;
     }
 
@@ -134,17 +134,17 @@ public final class FrameworkConf {
     public String launcherOptions() {
         return isOnYarn()
                 ? serviceOptions()
-                : textOf(environment, "SPARK_DAEMON_JAVA_OPTS") + " " + textOf(environment, "SPARK_WORKER_OPTS");
+                : environment.textOf("SPARK_DAEMON_JAVA_OPTS") + " " + environment.textOf("SPARK_WORKER_OPTS");
     }
 
     public String dataNodeOptions() {
-        return textOf(scriptsIn(hdfsDirectory, "hadoop-env.sh", "hdfs-env.sh"), "HDFS_DATANODE_OPTS");
+        return scriptsIn(hdfsDirectory, "hadoop-env.sh", "hdfs-env.sh").textOf("HDFS_DATANODE_OPTS");
     }
 
     /** Hadoop puts the old variable, where that is set, in the new one's place. The lines of {@code install} only may set it. */
     public String nameNodeOptions() {
         ShellVariables script = scriptsIn(hdfsDirectory, "hadoop-env.sh", "hdfs-env.sh");
-        String current = textOf(script, "HDFS_NAMENODE_OPTS");
+        String current = script.textOf("HDFS_NAMENODE_OPTS");
         return script.get("HADOOP_NAMENODE_OPTS")
                 .filter(old -> !old.certain().isBlank() || current.isEmpty())
                 .map(Value::text)
@@ -152,26 +152,22 @@ public final class FrameworkConf {
     }
 
     public List<Path> dataNodeDirectories() {
-        return List.copyOf(hdfsDirectories(DATA_DIRECTORIES).keySet());
+        return List.copyOf(dataDirectories().keySet());
     }
 
     /** Of one of the DataNode's directories, as HDFS names it. */
     public Optional<String> storageTypeOf(Path directory) {
-        return hdfsDirectories(DATA_DIRECTORIES).entrySet().stream()
+        return dataDirectories().entrySet().stream()
                 .filter(entry -> entry.getKey().normalize().equals(directory.normalize()))
                 .map(Map.Entry::getValue)
                 .findFirst();
     }
 
-    public List<Path> nameNodeDirectories() {
-        return List.copyOf(hdfsDirectories("dfs.namenode.name.dir").keySet());
-    }
-
     /** In order, each with its storage type. */
-    private Map<Path, String> hdfsDirectories(String key) {
+    private Map<Path, String> dataDirectories() {
         Map<Path, String> types = new LinkedHashMap<>();
         new SiteFiles(hdfsDirectory, List.of("core-site.xml", "hdfs-site.xml"))
-                .get(key).filter(value -> value.doubt().isEmpty()).stream()
+                .get(DATA_DIRECTORIES).filter(value -> value.doubt().isEmpty()).stream()
                         .flatMap(value -> Stream.of(value.text().split("[,\n]")))
                         .flatMap(entry -> HDFS_DIRECTORY.matcher(entry.strip()).results())
                         .forEach(entry -> types.put(
@@ -311,10 +307,6 @@ public final class FrameworkConf {
             }
         }
         return paths;
-    }
-
-    private static String textOf(ShellVariables script, String variable) {
-        return script.get(variable).map(Value::text).orElse("");
     }
 
     /** Empty for a missing file. Bytes that are not UTF-8 matter only in a value that is used. */

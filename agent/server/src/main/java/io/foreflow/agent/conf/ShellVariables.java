@@ -4,6 +4,7 @@ import io.foreflow.agent.conf.ShellWords.Command;
 import io.foreflow.agent.conf.ShellWords.Word;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * The variables that a script such as {@code spark-env.sh} sets. It is not a shell: it understands an assignment of
  * plain text that always runs, and casts doubt on any variable that something else may set.
  */
-final class ShellVariables {
+public final class ShellVariables {
     private static final Pattern ASSIGNMENT = Pattern.compile("(\\w+)(\\+?)=(.*)", Pattern.DOTALL);
     private static final Pattern MENTION = Pattern.compile("(?<![\\w$])(\\w+)(?:(?:\\[.*?])?[:+]?=|$)");
     private static final Pattern REFERENCE = Pattern.compile("\\$(?:(\\w+)|\\{(\\w+)})");
@@ -35,6 +36,7 @@ final class ShellVariables {
 
     private final Path file;
     private final Map<String, Value> values = new HashMap<>();
+    private final Set<String> readOnly = new HashSet<>();
     /** Stands for every variable that has not been set since another script was run. */
     private Optional<Value> others = Optional.empty();
 
@@ -42,13 +44,29 @@ final class ShellVariables {
     /** Why no later line can be trusted, or empty. */
     private String lost = "";
 
-    ShellVariables(Path file, String script) {
+    private boolean endsEarly;
+
+    public ShellVariables(Path file, String script) {
         this.file = file;
         ShellWords.split(script.replace("\r\n", "\n")).forEach(this::read);
     }
 
     Optional<Value> get(String name) {
         return Optional.ofNullable(values.get(name)).or(() -> others);
+    }
+
+    /** It may be in doubt, and then serves only to find options in. */
+    public String textOf(String name) {
+        return get(name).map(Value::text).orElse("");
+    }
+
+    public boolean mayBeReadOnly(String name) {
+        return readOnly.contains(name);
+    }
+
+    /** Whether it has a {@code return} or an {@code exit} that no condition decides on. */
+    public boolean alwaysEndsEarly() {
+        return endsEarly;
     }
 
     /** Those whose values are in no doubt. */
@@ -85,7 +103,13 @@ final class ShellVariables {
                     .flatMap(word -> MENTION.matcher(word.text()).results())
                     .forEach(mention -> values.put(mention.group(1), new Value("", where, "is set by a command")));
         }
+        if (name.equals("readonly")
+                || (DECLARING.contains(name)
+                        && arguments(words).anyMatch(word -> word.text().matches("-\\w*r\\w*")))) {
+            arguments(words).forEach(word -> readOnly.add(word.text().split("=", 2)[0]));
+        }
         if (name.equals("return") || name.equals("exit")) {
+            endsEarly |= doubt.isEmpty();
             lost = "follows a '" + name + "'";
         } else if (words.stream()
                 .anyMatch(word -> !word.literal() && word.text().matches("(?s)[^<]*<<[^<]*"))) {

@@ -2,6 +2,7 @@ package io.foreflow.agent.doctor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.conf.HookOption;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.common.status.DiskState;
 import io.foreflow.hook.protocol.BlockCall;
@@ -34,7 +35,7 @@ final class DataNodeChecks {
      * @param status what the running agent says, or a missing node
      */
     static void run(FrameworkConf conf, boolean hasNoDisks, JsonNode status, FileChecks files, Findings findings) {
-        boolean isSet = HookChecks.loadsHook(conf.dataNodeOptions());
+        boolean isSet = HookOption.isIn(conf.dataNodeOptions());
         boolean isConnected = isConnected(status);
         List<Path> directories = conf.dataNodeDirectories();
         if (isConnected) {

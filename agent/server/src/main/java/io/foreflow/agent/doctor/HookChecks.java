@@ -2,6 +2,7 @@ package io.foreflow.agent.doctor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.conf.HookOption;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.hooks.HookStatus;
 import io.foreflow.hook.protocol.Door;
@@ -12,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.jar.JarFile;
 import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 
 /**
  * Checks that the shuffle server loads the hook: by its settings, and by the hooks that are connected now.
@@ -20,11 +20,6 @@ import java.util.regex.Pattern;
  * @param status what the running agent says, or a missing node
  */
 record HookChecks(File directory, JsonNode status, Findings findings) {
-    private static final Pattern OPTION = Pattern.compile("-javaagent:(\\S*foreflow-hook[^\\s/=]*\\.jar)(?:=(\\S*))?");
-
-    /** A script may ask the command for the option each time that it runs. */
-    private static final Pattern COMMAND = Pattern.compile("foreflow['\"]? hook\\b");
-
     void run(Optional<FrameworkConf> conf) {
         conf.ifPresent(this::checkSettings);
         if (status.has("hook")) {
@@ -32,10 +27,6 @@ record HookChecks(File directory, JsonNode status, Findings findings) {
         } else if (status.has("mode")) {
             findings.fail("the running agent takes no hooks", "restart it from this release");
         }
-    }
-
-    static boolean loadsHook(String options) {
-        return OPTION.matcher(options).find() || COMMAND.matcher(options).find();
     }
 
     private void checkSettings(FrameworkConf conf) {
@@ -47,7 +38,7 @@ record HookChecks(File directory, JsonNode status, Findings findings) {
                 ? "spark.executor.extraJavaOptions"
                 : conf.serviceVariable() + (conf.isOnYarn() ? " in yarn-env.sh" : " in spark-env.sh");
         String fix = "add what 'foreflow hook --dir " + directory + "' prints to " + where;
-        if (loadsHook(needed)) {
+        if (HookOption.isIn(needed)) {
             findings.ok("the framework's settings load the hook");
         } else if (status.path("hooks").asInt() > 0) {
             findings.warn("no setting was found that loads the hook, so a restart of the server may lose it", fix);
@@ -57,7 +48,7 @@ record HookChecks(File directory, JsonNode status, Findings findings) {
     }
 
     void checkOptions(String options) {
-        OPTION.matcher(options).results().forEach(this::checkOption);
+        HookOption.PATTERN.matcher(options).results().forEach(this::checkOption);
     }
 
     /** What depends on a variable is known only once it is connected. */

@@ -2,6 +2,7 @@ package io.foreflow.agent.doctor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.conf.HookOption;
 import io.foreflow.hook.protocol.ClusterAdvice;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +19,7 @@ final class NameNodeChecks {
      */
     static void run(Optional<FrameworkConf> conf, boolean isForNameNode, JsonNode status, Findings findings) {
         boolean isSet = conf.map(FrameworkConf::nameNodeOptions)
-                .filter(HookChecks::loadsHook)
+                .filter(HookOption::isIn)
                 .isPresent();
         JsonNode nameNode = status.path("name_node");
         List<JsonNode> asides = status.at("/hook/servers")

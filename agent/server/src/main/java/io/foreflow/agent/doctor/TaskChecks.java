@@ -2,6 +2,7 @@ package io.foreflow.agent.doctor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.conf.HookOption;
 import io.foreflow.hook.protocol.TaskHooks;
 import java.util.regex.Pattern;
 
@@ -34,6 +35,6 @@ final class TaskChecks {
     }
 
     private static boolean steers(String options) {
-        return HookChecks.loadsHook(options) && STEERS.matcher(options).find();
+        return HookOption.isIn(options) && STEERS.matcher(options).find();
     }
 }
