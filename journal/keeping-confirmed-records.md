@@ -26,8 +26,15 @@ Bytes of heap for each task, measured on 100,000 with references of eight bytes:
 
 ## Age
 
-Counting eight days back from the newest event fails if a sender shares the fast clock, and keeps events for ever once none comes. Counting days that have events, as the runs do, fails because a daily DAG replaces its own dates.
-So a replica takes the newest date once, and goes on by its steady clock. Events are still lost if a controller with a fast clock stores an event that is dated as far ahead, restarts with that clock, and leads again.
+| An event goes when it is eight days old by the leader's clock, and | |
+|---|---|
+| By the newest event's date | It fails if a sender shares the fast clock, and keeps events for ever once none comes |
+| By the steady clock, from the newest date at the start | Built first. A controller that restarted with a fast clock, after it had stored an event dated as far ahead, erased all others |
+| By the steady clock alone | Safe, but a controller that is restarted each week would drop nothing, and fill |
+| Ten later days have events | Safe against one jump, but a daily DAG replaces its own dates, so a retired one would stay |
+| **Either of the last two, and a follower finds the same** | Chosen. The steady clock counts on from the oldest date. The follower's word travels as the events that it offers do, and no format changes |
+
+A lone controller has nobody to ask. If its clock stays ahead and a sender shares it, each further day's events push out one real day's.
 
 ## Applying an order to forget
 

@@ -6,8 +6,9 @@
 
 **Cause.** Each second, the leader dropped what was eight days old by its own time of day.
 
-**Fix.** A replica notes the date of the newest event when it first finds one stored, and counts on from there by its steady clock. An event goes only if it is eight days old by that count and by the time of day. Priorities have no age by the time of day.
+**Fix.** A leader drops only what a follower also finds past keeping, and [neither goes by its time of day alone](../keeping-confirmed-records.md#age). Priorities have no age by the time of day.
+A first fix counted on from the newest stored date, and still lost events after a restart if that date was ahead too.
 
-**Cost.** Events can stay longer than eight days, by as long as none had come before the leader started.
+**Cost.** Where events come daily they stay for nine or ten days, which takes up to a quarter more room. A leader whose followers are all of 0.4.0 drops none.
 
-**Test.** `EventAgesTest` and `DeclarationsTest.eventsExpireAndPrioritiesDoNot`.
+**Test.** `EventAgesTest`, `LineageIntakeTest.aLeaderDropsOnlyTheEventsThatAFollowerAlsoFindsPastKeeping` and `DeclarationsTest.eventsExpireAndPrioritiesDoNot`.

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -70,7 +71,13 @@ public final class LineageIntake implements AutoCloseable {
         /** Whether it knows of another replica that leads. */
         boolean followsAnother();
 
-        /** Sends events' statements to that replica's {@link LineageIntake#takeOffered}. They may be lost. */
+        /** Whether the cluster has no other replica. */
+        boolean isAlone();
+
+        /**
+         * Sends that replica's {@link LineageIntake#takeOffered} events' statements, or else the time from which this one would
+         * keep them. It may be lost.
+         */
         void offer(DeclarationsChange change);
     }
 
@@ -82,6 +89,9 @@ public final class LineageIntake implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("lineage", true));
 
     private final ScheduledExecutorService graphThread = Chores.thread("task-graph");
+
+    /** What a follower last said, so that no controller's clock drops an event by itself. */
+    private volatile long secondedKeepFromMillis;
 
     // The first thread's.
     private final UnstoredEvents unstored;
@@ -118,7 +128,11 @@ public final class LineageIntake implements AutoCloseable {
 
     /** Takes what a follower was sent. That one answers the sender once it sees it stored. It never blocks. */
     public void takeOffered(DeclarationsChange change) {
-        admit(change.getSerializedSize(), () -> hold(change.getDeclarationsList()));
+        if (change.getDeclarationsCount() == 0) {
+            secondedKeepFromMillis = change.getKeepFromMillis();
+        } else {
+            admit(change.getSerializedSize(), () -> hold(change.getDeclarationsList()));
+        }
     }
 
     private CompletableFuture<Reply> admit(int bytes, Supplier<CompletableFuture<Reply>> taking) {
@@ -181,15 +195,25 @@ public final class LineageIntake implements AutoCloseable {
     private void keepUp() {
         advanceAfter(0);
         long keepFromMillis = ages.keepFromMillis();
-        if (stored.hasEventsBefore(keepFromMillis - EXPIRY_SLACK.toMillis()) && leader.leads()) {
-            try {
-                leader.commit(DeclarationsChange.newBuilder()
-                        .setKeepFromMillis(keepFromMillis)
-                        .build());
-            } catch (CompletionException deposed) {
-                LOG.debug("The next leader will drop the old events", deposed);
-            }
+        if (leader.followsAnother()) {
+            droppingBefore(keepFromMillis).ifPresent(leader::offer);
+            return;
         }
+        try {
+            droppingBefore(leader.isAlone() ? keepFromMillis : Math.min(keepFromMillis, secondedKeepFromMillis))
+                    .filter(unused -> leader.leads())
+                    .ifPresent(leader::commit);
+        } catch (CompletionException deposed) {
+            LOG.debug("The next leader will drop the old events", deposed);
+        }
+    }
+
+    private Optional<DeclarationsChange> droppingBefore(long millis) {
+        return stored.hasEventsBefore(millis - EXPIRY_SLACK.toMillis())
+                ? Optional.of(DeclarationsChange.newBuilder()
+                        .setKeepFromMillis(millis)
+                        .build())
+                : Optional.empty();
     }
 
     private static CompletableFuture<Reply> refuse(int code, String cause) {

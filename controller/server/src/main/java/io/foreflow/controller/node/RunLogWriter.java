@@ -62,6 +62,11 @@ record RunLogWriter(int id, Controller controller, ReplicatedLog log) implements
     }
 
     @Override
+    public boolean isAlone() {
+        return log.replicaCount() == 1;
+    }
+
+    @Override
     public void offer(DeclarationsChange change) {
         offer(LedgerEntry.newBuilder().setDeclarations(change.toByteString()));
     }

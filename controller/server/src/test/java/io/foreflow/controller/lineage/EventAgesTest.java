@@ -7,7 +7,6 @@ import io.foreflow.wire.Declaration;
 import io.foreflow.wire.DeclarationsChange;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventAgesTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
@@ -38,13 +37,55 @@ class EventAgesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a start takes the newest stored date for true", withExceptions = AssertionError.class)
     void aControllerThatRestartsWithAClockThatIsAheadKeepsTheEventsFromBeforeIt() {
         store("load", SENT);
         wallMillis += 10 * DAY;
         store("clean", wallMillis);
 
         assertThat(stored.hasEventsBefore(ages.keepFromMillis())).isFalse();
+    }
+
+    @Test
+    void aRestartWithAClockThatIsAheadKeepsEightDaysOfAFullStore() {
+        for (int day = 0; day < 12; day++) {
+            store("application " + day, SENT - day * DAY);
+        }
+        wallMillis += 100 * DAY;
+        store("clean", wallMillis);
+
+        assertThat(ages.keepFromMillis()).isEqualTo(SENT - 8 * DAY);
+    }
+
+    @Test
+    void aFirstEventThatIsDatedAheadAgesNoLaterOne() {
+        wallMillis += 10 * DAY;
+        store("clean", wallMillis);
+        assertThat(stored.hasEventsBefore(ages.keepFromMillis())).isFalse();
+        store("load", SENT);
+
+        assertThat(stored.hasEventsBefore(ages.keepFromMillis())).isFalse();
+    }
+
+    @Test
+    void oldEventsGoThoughTheControllerHasOnlyJustStarted() {
+        for (int day = 0; day < 30; day++) {
+            store("application " + day, SENT - day * DAY);
+        }
+
+        assertThat(ages.keepFromMillis()).isEqualTo(SENT - 9 * DAY);
+    }
+
+    @Test
+    void aDagThatHasStoppedGoesThoughTheOthersOnlyReplaceTheirEvents() {
+        store("retired", SENT);
+        for (int day = 0; day <= 9; day++) {
+            assertThat(stored.hasEventsBefore(ages.keepFromMillis())).isFalse();
+            wallMillis = SENT + day * DAY;
+            uptime = Duration.ofDays(day);
+            store("daily", wallMillis);
+        }
+
+        assertThat(ages.keepFromMillis()).isEqualTo(SENT + DAY);
     }
 
     @Test

@@ -65,6 +65,11 @@ class LineageIntakeTest implements LineageIntake.Leader {
     }
 
     @Override
+    public boolean isAlone() {
+        return false;
+    }
+
+    @Override
     public boolean followsAnother() {
         return !leads;
     }
@@ -98,6 +103,42 @@ class LineageIntakeTest implements LineageIntake.Leader {
 
         assertThat(send(event(0, 0), "secret", "").join().statusCode()).isEqualTo(202);
         assertThat(stored.all()).isNotEmpty();
+    }
+
+    @Test
+    void aLeaderDropsOnlyTheEventsThatAFollowerAlsoFindsPastKeeping() {
+        storeOneEventEachDay(20);
+        await().during(Duration.ofSeconds(2)).until(() -> stored.all().size() == 20);
+
+        intake.takeOffered(DeclarationsChange.newBuilder()
+                .setKeepFromMillis(Duration.ofDays(4).toMillis())
+                .build());
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> stored.all().size() < 20);
+        assertThat(stored.all()).hasSize(17);
+    }
+
+    @Test
+    void aFollowerTellsTheLeaderWhichEventsItFindsPastKeeping() {
+        leads = false;
+        CompletableFuture<DeclarationsChange> offered = new CompletableFuture<>();
+        otherLeader = offered::complete;
+
+        storeOneEventEachDay(20);
+
+        assertThat(offered)
+                .succeedsWithin(Duration.ofMinutes(1))
+                .extracting(DeclarationsChange::getKeepFromMillis)
+                .isEqualTo(Duration.ofDays(11).toMillis());
+    }
+
+    /** From the second day of 1970 on. */
+    private void storeOneEventEachDay(int days) {
+        DeclarationsChange.Builder change = DeclarationsChange.newBuilder();
+        IntStream.rangeClosed(1, days).forEach(day -> change.addDeclarationsBuilder()
+                .setSubject("task " + day)
+                .setAtMillis(Duration.ofDays(day).toMillis()));
+        stored.apply(change.build());
     }
 
     @Test

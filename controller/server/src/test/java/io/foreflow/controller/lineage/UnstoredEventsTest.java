@@ -62,6 +62,11 @@ class UnstoredEventsTest implements LineageIntake.Leader {
     }
 
     @Override
+    public boolean isAlone() {
+        return false;
+    }
+
+    @Override
     public boolean followsAnother() {
         return false;
     }

@@ -181,10 +181,16 @@ public final class Declarations {
         return !ofEvents.isEmpty() && ofEvents.first().getAtMillis() < millis;
     }
 
-    public synchronized OptionalLong newestEventMillis() {
+    public synchronized OptionalLong oldestEventMillis() {
         return ofEvents.isEmpty()
                 ? OptionalLong.empty()
-                : OptionalLong.of(ofEvents.last().getAtMillis());
+                : OptionalLong.of(ofEvents.first().getAtMillis());
+    }
+
+    public synchronized OptionalLong newestEventMillisBefore(long millis) {
+        Declaration newest =
+                ofEvents.lower(Declaration.newBuilder().setAtMillis(millis).build());
+        return newest == null ? OptionalLong.empty() : OptionalLong.of(newest.getAtMillis());
     }
 
     synchronized List<Declaration> priorities() {

@@ -53,7 +53,7 @@ class DeclarationsTest {
                                 .build())));
 
         assertThat(stored.all().size()).isBetween(200, 220);
-        assertThat(stored.newestEventMillis()).hasValue(999);
+        assertThat(stored.newestEventMillisBefore(Long.MAX_VALUE)).hasValue(999);
         assertThat(stored.priorities()).containsExactly(PRIORITY);
     }
 
