@@ -919,6 +919,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A bare `NaN` refused a whole event](nan-refuses-event.md)
 - [An order to forget hid a running job and its failure](forget-hides-running-job.md)
 - [A backup could not undo a mistaken order to forget](backup-cannot-undo-forget.md)
+- [A wide order to forget took minutes on a full store](wide-forget-takes-minutes.md)
 - [An old token took hosts back to a dropped authority](host-returns-to-dropped-authority.md)
 - [An order to forget dropped a running job during its source's outage](forget-drops-unlisted-running-job.md)
 - [A refused order to forget blamed earlier orders, though there were none](long-job-blocks-forgetting.md)

@@ -3,6 +3,7 @@ package io.foreflow.controller.jobs;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Outage;
 import io.foreflow.controller.planner.jobs.SavedLog;
+import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,7 +36,14 @@ final class Followers implements AutoCloseable {
 
     private final ScheduledExecutorService threads;
 
-    Followers(JobSettings settings, Foresight foresight, JobWatch.Leader leader, Store store, MeterRegistry metrics) {
+    /** @param earlierSources those that this replica followed until now. At its start, no source counts as added */
+    Followers(
+            JobSettings settings,
+            List<String> earlierSources,
+            Foresight foresight,
+            JobWatch.Leader leader,
+            Store store,
+            MeterRegistry metrics) {
         this.settings = settings;
         this.foresight = foresight;
         this.leader = leader;
@@ -49,7 +57,11 @@ final class Followers implements AutoCloseable {
             if (!source.isSaved()) {
                 liveUrls.add(url);
             }
-            Pace.repeat(threads, Foresight.LISTING_PERIOD, source.isSaved(), new Follower(source)::poll);
+            Pace.repeat(
+                    threads,
+                    Foresight.LISTING_PERIOD,
+                    source.isSaved(),
+                    new Follower(source, !earlierSources.contains(url))::poll);
         }
     }
 
@@ -83,14 +95,26 @@ final class Followers implements AutoCloseable {
         /** Of a saved log whose runs have been stored. Another source may yet list a run that they cover. */
         private Optional<SavedLog> ordersToForget = Optional.empty();
 
-        Follower(JobSource source) {
+        /**
+         * Whether the operator has just added it, while this replica led. Only then may a saved log undo an order to forget, or one
+         * that stays among the sources would do so at each failover.
+         */
+        private boolean isJustAdded;
+
+        /** Those that stood then. */
+        private List<Forgetting> earlierOrders = List.of();
+
+        Follower(JobSource source, boolean isAdded) {
             this.source = source;
+            isJustAdded = isAdded;
         }
 
         void poll() {
             if (!leader.leads()) {
                 endedMillis = 0;
                 ordersToForget = Optional.empty();
+                isJustAdded = false;
+                earlierOrders = List.of();
                 health.forget(source);
                 return;
             }
@@ -109,12 +133,19 @@ final class Followers implements AutoCloseable {
         }
 
         private void restore() throws IOException {
+            if (isJustAdded) {
+                isJustAdded = false;
+                earlierOrders = foresight.runs().rest().getForgettingsList();
+            }
             SavedLog saved = source.saved(ordersToForget.isEmpty(), foresight.runs()::lacks)
                     .or(() -> ordersToForget)
                     .orElseThrow();
             ordersToForget = Optional.empty();
-            if (new Restorer(foresight, leader, store)
-                    .restore(saved, SourceReader.withoutSecrets(source.url), () -> health.forget(source))) {
+            Restorer restorer = new Restorer(foresight, leader, store);
+            String name = SourceReader.withoutSecrets(source.url);
+            restorer.lift(earlierOrders, saved, name);
+            earlierOrders = List.of();
+            if (restorer.restore(saved, name, () -> health.forget(source))) {
                 ordersToForget = Optional.of(SavedLog.of(saved.rest()));
             }
         }

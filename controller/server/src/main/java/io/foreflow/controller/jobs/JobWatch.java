@@ -6,6 +6,7 @@ import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.jobs.Forecast;
 import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.controller.planner.jobs.ForgetOrder;
 import io.foreflow.controller.planner.jobs.SavedLog;
 import io.foreflow.controller.planner.jobs.TimeOfDay;
 import io.foreflow.wire.RunLogChange;
@@ -91,7 +92,8 @@ public final class JobWatch implements AutoCloseable {
         metrics = status.metrics();
         turns = new StoringTurns(System::currentTimeMillis, foresight::wasDeaf);
         forecastMetrics = new ForecastMetrics(metrics);
-        followers = follow(setup.get().settings());
+        JobSettings first = setup.get().settings();
+        followers = follow(first, first.sources());
         Pace.repeat(threads, SURVEY_PERIOD, false, this::takeUpSources);
         Pace.repeat(threads, Foresight.LISTING_PERIOD, false, this::missUnlistedJobs);
         // Other replicas learn too, and survey now and then, so that one that is elected has little to catch up on.
@@ -110,8 +112,7 @@ public final class JobWatch implements AutoCloseable {
                 .slowGet("/api/runs.txt", queries, query -> asLeader(() -> SavedRuns.print(foresight.runs())))
                 .slowAction(
                         "/api/jobs/forget",
-                        query -> CompletableFuture.supplyAsync(
-                                () -> asLeader(() -> turns.take(() -> forget(query))), reports));
+                        query -> CompletableFuture.supplyAsync(() -> asLeader(() -> forget(query)), reports));
     }
 
     /** Takes part of a saved log that an earlier leader had begun to store, unless it is busy with others. It never blocks. */
@@ -159,8 +160,8 @@ public final class JobWatch implements AutoCloseable {
         return setup.get().settings().deadline();
     }
 
-    private Followers follow(JobSettings settings) {
-        return new Followers(settings, foresight, leader, this::commitAll, metrics);
+    private Followers follow(JobSettings settings, List<String> earlierSources) {
+        return new Followers(settings, earlierSources, foresight, leader, this::commitAll, metrics);
     }
 
     private void surveyIf(boolean isDue) {
@@ -185,7 +186,7 @@ public final class JobWatch implements AutoCloseable {
         synchronized (threads) {
             if (!threads.isShutdown()) {
                 followers.close();
-                followers = follow(settings);
+                followers = follow(settings, followers.settings.sources());
             }
         }
     }
@@ -278,25 +279,25 @@ public final class JobWatch implements AutoCloseable {
 
     private Reply forget(Map<String, String> query) {
         String pattern = query.getOrDefault("name", "");
-        long runs = foresight.countRuns(pattern);
+        // Listings are stored meanwhile, since this can take a minute. It covers the same of their runs as if they came
+        // after it.
+        ForgetOrder order = foresight.forgetting(pattern);
         // Another replica may have kept the runs of an earlier order.
-        if (runs == 0 && !foresight.hasForgotten(pattern)) {
+        if (order.runs() == 0 && !foresight.hasForgotten(pattern)) {
             return Reply.text(404, "no run that has ended matches '" + pattern + "'");
-        }
-        RunLogChange order = foresight.forgetting(pattern);
-        Optional<String> refusal = foresight.refusalOf(pattern, order);
-        if (refusal.isPresent()) {
-            return Reply.text(507, "nothing was forgotten, since " + refusal.get());
+        } else if (order.refusal().isPresent()) {
+            return Reply.text(
+                    507, "nothing was forgotten, since " + order.refusal().get());
         }
         try {
-            leader.commit(order);
+            turns.take(() -> commitNext(() -> Optional.of(order.change())));
         } catch (CompletionException deposed) {
             LOG.debug("The next leader may hold this order", deposed);
             return Reply.text(
                     503,
                     "this replica lost leadership while it stored the order. The runs may yet be forgotten; ask again to be sure");
         }
-        Forgotten result = new Forgotten(pattern, runs);
+        Forgotten result = new Forgotten(pattern, order.runs());
         return query.containsKey("json") ? Reply.json(result) : Reply.text(Reply.OK, result.sentence());
     }
 }

@@ -2,7 +2,9 @@ package io.foreflow.controller.jobs;
 
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.SavedLog;
+import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.RunLogChange;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,9 @@ final class Restorer {
     /** A leader of 0.4.0 takes no offer. */
     private static final int LOOKS_MAX = 600;
 
+    /** Of the longest patterns, so many fit an entry of the replicated log. */
+    private static final int LIFTED_PER_CHANGE = 200;
+
     private final Foresight foresight;
     private final JobWatch.Leader leader;
     private final Followers.Store store;
@@ -31,6 +36,22 @@ final class Restorer {
         this.foresight = foresight;
         this.leader = leader;
         this.store = store;
+    }
+
+    /** Lifts those of the orders that keep any of the saved runs out. Blocks. */
+    void lift(List<Forgetting> orders, SavedLog saved, String source) {
+        Set<String> patterns = orders.isEmpty() ? Set.of() : saved.patternsKeptOutBy(orders);
+        boolean isLifted = store.commitAll(() -> Optional.of(RunLogChange.newBuilder()
+                        .addAllLiftedPatterns(patterns.stream()
+                                .filter(foresight::hasForgotten)
+                                .limit(LIFTED_PER_CHANGE)
+                                .toList())
+                        .build())
+                .filter(change -> change.getLiftedPatternsCount() > 0));
+        if (isLifted) {
+            patterns.forEach(pattern ->
+                    LOG.info("Lifted the order to forget '{}', since {} was added and has its runs", pattern, source));
+        }
     }
 
     /** Blocks, and returns whether all is stored. {@code deposed} runs whenever it finds that this replica does not lead. */
@@ -60,12 +81,13 @@ final class Restorer {
     }
 
     private void tellOf(SavedLog saved, String source) {
-        Set<String> patterns = saved.patternsKeepingOutOf(foresight.runs());
+        Set<String> patterns = saved.patternsKeptOutBy(foresight.runs().rest().getForgettingsList());
         if (patterns.isEmpty()) {
             LOG.info("The runs of {} are stored", source);
         } else {
             LOG.warn(
-                    "The runs of {} are stored, except those that {} order(s) to forget cover, such as '{}'.",
+                    "The runs of {} are stored, except those that {} order(s) to forget cover, such as '{}'."
+                            + " To undo those, take it out of the leader's jobs.sources and add it again, with no restart",
                     source,
                     patterns.size(),
                     patterns.iterator().next());

@@ -31,20 +31,22 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FollowingSourcesTest {
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
@@ -64,7 +66,12 @@ class FollowingSourcesTest {
                 .settings();
 
         try (Followers followers = new Followers(
-                settings, Foresight.ofRules(List::of), new Leading(), news -> true, new SimpleMeterRegistry())) {
+                settings,
+                List.of(),
+                Foresight.ofRules(List::of),
+                new Leading(),
+                news -> true,
+                new SimpleMeterRegistry())) {
             await().atMost(Duration.ofSeconds(20)).untilAsserted(() -> assertThat(followers.outage())
                     .extracting(
                             outage -> outage.sinceMillis() < Long.MAX_VALUE,
@@ -193,26 +200,94 @@ class FollowingSourcesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an order to forget stands against every source", withExceptions = AssertionError.class)
-    void aSavedLogThatIsReadAfterAnOrderToForgetBringsItsRunsBack(@TempDir Path directory) throws IOException {
+    void aSavedLogThatIsAddedAfterAnOrderToForgetBringsItsRunsBackAndLiftsOnlyThatOrder(@TempDir Path directory)
+            throws IOException {
+        List<String> sources = new CopyOnWriteArrayList<>();
+        String saved = saveTwoRunsAndForgetOne(directory);
         log.apply(RunLogChange.newBuilder()
-                .addForgettings(Forgetting.newBuilder().setPattern("app-1").setUntilMillis(10))
+                .addForgettings(Forgetting.newBuilder().setPattern("other").setUntilMillis(2))
                 .build());
-        Path saved = Files.writeString(
-                directory.resolve("runs.txt"),
-                "runs { id: 'app-1' start_millis: 1 end_millis: 2 } runs { id: 'app-2' start_millis: 1 end_millis: 2 }");
-        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
-        try (StatusServer status = new StatusServer()) {
-            JobWatch watch =
-                    new JobWatch(Sources.settings(List.of(saved.toUri().toString())), foresight, new Leading(), status);
-            try {
-                await().atMost(Duration.ofMinutes(1)).until(foresight::knowsJobs);
-            } finally {
-                watch.close();
-            }
-        }
+
+        watchUntil(sources, () -> sources.add(saved), () -> !log.runs().isEmpty());
 
         assertThat(log.runs()).hasSize(2);
+        assertThat(log.snapshot().rest().getForgettingsList())
+                .extracting(Forgetting::getPattern)
+                .containsExactly("other");
+    }
+
+    @Test
+    void aSavedLogThatStaysAmongTheSourcesUndoesNoOrderAtARestart(@TempDir Path directory) throws IOException {
+        List<String> sources = List.of(saveTwoRunsAndForgetOne(directory));
+
+        watchUntil(sources, () -> {}, () -> !log.runs().isEmpty());
+
+        assertThat(log.runs()).extracting(JobRun::getId).containsExactly("app-2");
+    }
+
+    @Test
+    void aSavedLogThatAFollowerWasGivenUndoesNoOrderAtAFailover(@TempDir Path directory) throws IOException {
+        JobSettings settings = Sources.settings(List.of(saveTwoRunsAndForgetOne(directory)))
+                .get()
+                .settings();
+        AtomicLong looks = new AtomicLong();
+        JobWatch.Leader electedLater = new Leading() {
+            @Override
+            public boolean leads() {
+                return looks.getAndIncrement() > 0;
+            }
+        };
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
+        Followers.Store store = news -> {
+            Stream.generate(news).takeWhile(Optional::isPresent).forEach(change -> log.apply(change.orElseThrow()));
+            return true;
+        };
+
+        try (Followers followers =
+                new Followers(settings, List.of(), foresight, electedLater, store, new SimpleMeterRegistry())) {
+            await().atMost(Duration.ofMinutes(1)).until(() -> !log.runs().isEmpty());
+            assertThat(followers.failures()).isEmpty();
+        }
+
+        assertThat(log.runs()).extracting(JobRun::getId).containsExactly("app-2");
+    }
+
+    @Test
+    void listingsAreStoredWhileAnOrderToForgetIsWorkedOut(@TempDir Path directory) throws IOException {
+        Path listing = directory.resolve("apps.json");
+        LongSupplier slowForOrders = () -> {
+            if (Thread.currentThread().getName().startsWith("job-reports")) {
+                await().atMost(Duration.ofSeconds(30)).until(() -> {
+                    Files.writeString(listing, "{\"apps\": {\"app\": [{\"id\": \"b\", \"startedTime\": 2}]}}");
+                    return log.runs().size() == 2;
+                });
+            }
+            return 3;
+        };
+
+        Reply reply = ask(new Leading(), List.of(listing.toUri().toString()), slowForOrders, FORGET, directory);
+
+        assertThat(reply.body()).contains("forgot 1 run");
+        assertThat(log.runs()).extracting(JobRun::getId).containsExactly("b");
+    }
+
+    private String saveTwoRunsAndForgetOne(Path directory) throws IOException {
+        log.apply(RunLogChange.newBuilder()
+                .addForgettings(Forgetting.newBuilder().setPattern("app-1").setUntilMillis(2))
+                .build());
+        String text =
+                "runs { id: 'app-1' start_millis: 1 end_millis: 2 } runs { id: 'app-2' start_millis: 1 end_millis: 2 }";
+        return Files.writeString(directory.resolve("runs.txt"), text).toUri().toString();
+    }
+
+    private void watchUntil(List<String> sources, Runnable onceStarted, Callable<Boolean> isDone) {
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
+        try (StatusServer status = new StatusServer();
+                JobWatch watch = new JobWatch(Sources.settings(sources), foresight, new Leading(), status)) {
+            onceStarted.run();
+            await().atMost(Duration.ofMinutes(1)).until(isDone);
+            assertThat(watch.failures()).isEmpty();
+        }
     }
 
     @Test
@@ -441,21 +516,26 @@ class FollowingSourcesTest {
         assertThat(ask(woken, uri, directory).code()).isEqualTo(503);
     }
 
-    /** The log begins with one run. */
     private Reply ask(JobWatch.Leader leader, String uri, Path directory) throws IOException {
+        return ask(leader, List.of(), () -> 3, uri, directory);
+    }
+
+    /** The log begins with one run. */
+    private Reply ask(JobWatch.Leader leader, List<String> sources, LongSupplier wallMillis, String uri, Path directory)
+            throws IOException {
         if (log.snapshot().rest().getForgettingsCount() == 0) {
             log.apply(RunLogChange.newBuilder()
                     .addRuns(
                             JobRun.newBuilder().setId("app-1").setStartMillis(1).setEndMillis(2))
                     .build());
         }
-        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, wallMillis, Foresight.Learning.AT_ONCE);
         Optional<Path> token = Optional.of(directory.resolve("token"));
         try (Ports ports = new Ports();
                 StatusServer status = new StatusServer();
                 StatusClient client = new StatusClient(Network.PLAIN, Duration.ofMinutes(1))) {
             Address address = Address.loopback(ports.next());
-            JobWatch watch = new JobWatch(Sources.settings(List.of()), foresight, leader, status);
+            JobWatch watch = new JobWatch(Sources.settings(sources), foresight, leader, status);
             try {
                 status.listen(Optional.of(address), Network.PLAIN, token);
                 return (uri.startsWith(FORGET) ? client.post(address, uri, token) : client.get(address, uri)).join();

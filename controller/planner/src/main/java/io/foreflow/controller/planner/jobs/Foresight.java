@@ -322,23 +322,14 @@ public final class Foresight {
         return log.snapshot();
     }
 
-    public long countRuns(String pattern) {
-        return log.endedMatching(toStored(pattern)).count();
-    }
-
     /** Whether an order to forget stands that was given with this pattern. */
     public boolean hasForgotten(String pattern) {
         return !log.ordersOf(pattern).isEmpty();
     }
 
-    /** The change that drops every ended run of the jobs that match. */
-    public RunLogChange forgetting(String pattern) {
+    /** The order that drops every ended run of the jobs that match. It goes through every stored run. */
+    public ForgetOrder forgetting(String pattern) {
         return log.forgetting(toStored(pattern), wallMillis.getAsLong());
-    }
-
-    /** Why the log cannot keep that change, if it cannot. */
-    public Optional<String> refusalOf(String pattern, RunLogChange forgetting) {
-        return log.refusalOf(toStored(pattern), forgetting);
     }
 
     /** Names mean what they do in {@link #learnt}, but never more than in an earlier order. */

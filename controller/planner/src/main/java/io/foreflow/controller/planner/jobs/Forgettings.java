@@ -70,6 +70,11 @@ final class Forgettings {
                 .toList();
     }
 
+    /** Takes the pattern as the operator typed it. */
+    void lift(String pattern) {
+        givenWith(pattern).forEach(this::remove);
+    }
+
     /** Drops those that cover no start from this time on. */
     void dropBefore(long millis) {
         all().stream()

@@ -6,17 +6,19 @@ import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -59,6 +61,7 @@ public final class RunLog {
         if (forgettings.heapBytes() > FORGETTINGS_MAX_HEAP_BYTES / 2) {
             forgettings.dropBefore(change.getKeepFromMillis());
         }
+        change.getLiftedPatternsList().forEach(forgettings::lift);
         change.getForgettingsList().forEach(forgettings::put);
         runs = runs.with(change.getRunsList());
         change.getRunsList().forEach(this::index);
@@ -249,27 +252,36 @@ public final class RunLog {
      * the runs to come. So the runs from there on go by their starts.
      * It also covers what earlier orders of the pattern did, since a directory of an earlier release may still hold those runs.
      */
-    RunLogChange forgetting(String stored, long nowMillis) {
-        NavigableSet<Long> sparedStarts = matching(stored)
-                .filter(run -> !isSettled(run))
-                .map(JobRun::getStartMillis)
-                .collect(Collectors.toCollection(TreeSet::new));
-        long reachMillis = sparedStarts.isEmpty() ? nowMillis : Math.min(nowMillis, sparedStarts.first() - 1);
-        RunLogChange.Builder change = RunLogChange.newBuilder();
-        long untilMillis = 0;
-        List<Long> later = new LongArrayList();
-        for (JobRun run : (Iterable<JobRun>) endedMatching(stored)::iterator) {
-            if (run.getStartMillis() <= reachMillis) {
-                untilMillis = run.getStartMillis();
-            } else if (sparedStarts.contains(run.getStartMillis())) {
-                change.addForgettings(order(run.getId(), 0, List.of(run.getStartMillis())));
+    ForgetOrder forgetting(String stored, long nowMillis) {
+        PackedRuns held = runs;
+        NavigableMap<Long, String> sparedIdsByStart = new TreeMap<>();
+        LongList endedStarts = new LongArrayList();
+        matching(stored, held).forEach(run -> {
+            if (isSettled(run)) {
+                endedStarts.add(run.getStartMillis());
             } else {
-                later.add(run.getStartMillis());
+                sparedIdsByStart.putIfAbsent(run.getStartMillis(), run.getId());
             }
+        });
+        long reachMillis =
+                sparedIdsByStart.isEmpty() ? nowMillis : Math.min(nowMillis, sparedIdsByStart.firstKey() - 1);
+        int reached = Search.countWhile(endedStarts.size(), each -> endedStarts.getLong(each) <= reachMillis);
+        LongList later = new LongArrayList(endedStarts.subList(reached, endedStarts.size()));
+        later.removeIf((long start) -> sparedIdsByStart.containsKey(start));
+
+        RunLogChange.Builder change = RunLogChange.newBuilder();
+        for (long start : sparedIdsByStart.keySet()) {
+            matching(stored, held.subList(held.countBefore(start), held.countBefore(start + 1)))
+                    .filter(RunLog::isSettled)
+                    .forEach(run -> change.addForgettings(order(run.getId(), 0, List.of(start))));
         }
-        return change.addForgettings(
-                        joined(order(stored, untilMillis, later), ordersOf(JobNames.fromStored(stored)), nowMillis))
+        Forgetting order = order(stored, reached == 0 ? 0 : endedStarts.getLong(reached - 1), later);
+        RunLogChange whole = change.addForgettings(joined(order, ordersOf(JobNames.fromStored(stored)), nowMillis))
                 .build();
+        return new ForgetOrder(
+                whole,
+                endedStarts.size(),
+                refusalOf(whole, sparedIdsByStart.values().stream().findFirst()));
     }
 
     private static Forgetting joined(Forgetting order, List<Forgetting> earlier, long nowMillis) {
@@ -302,13 +314,10 @@ public final class RunLog {
         return growthBytes <= 0 || forgettings.heapBytes() + growthBytes <= FORGETTINGS_MAX_HEAP_BYTES;
     }
 
-    /** Why a pattern's {@linkplain #forgetting change} must not be stored, in words for whoever gave the order. */
-    Optional<String> refusalOf(String stored, RunLogChange change) {
+    private Optional<String> refusalOf(RunLogChange change, Optional<String> firstSparedId) {
         if (change.getSerializedSize() > FORGETTING_MAX_BYTES) {
-            return Optional.of(matching(stored)
-                    .filter(run -> !isSettled(run))
-                    .findFirst()
-                    .map(run -> "too many matching runs started after " + run.getId()
+            return Optional.of(firstSparedId
+                    .map(id -> "too many matching runs started after " + id
                             + ", which is not known to have ended. Give a narrower pattern that leaves it out")
                     .orElse("the order would have to list too many runs. Give a narrower pattern"));
         }
@@ -319,12 +328,8 @@ public final class RunLog {
     }
 
     /** In the order of their starts. Decoded all at once, they may not fit the heap. */
-    Stream<JobRun> endedMatching(String stored) {
-        return matching(stored).filter(RunLog::isSettled);
-    }
-
-    private Stream<JobRun> matching(String stored) {
-        return runs().stream().map(HeapRoom::awaitFor).filter(run -> JobNames.matchesStored(stored, run));
+    private static Stream<JobRun> matching(String stored, List<JobRun> runs) {
+        return runs.stream().map(HeapRoom::awaitFor).filter(run -> JobNames.matchesStored(stored, run));
     }
 
     /** The later starts must ascend. */

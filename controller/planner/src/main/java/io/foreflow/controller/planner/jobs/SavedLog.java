@@ -6,6 +6,7 @@ import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
+import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
@@ -77,11 +78,13 @@ public record SavedLog(PackedRuns runs, RunLogChange rest) {
         return runs.find(run).map(held -> RunLog.addsTo(run, held)).orElse(true);
     }
 
-    /** The patterns of the other log's orders to forget that keep any of these runs out of it. */
-    public Set<String> patternsKeepingOutOf(SavedLog other) {
-        Forgettings orders = new Forgettings(other.rest.getForgettingsList());
+    /** The patterns of the orders to forget that keep any of these runs out of a log, but for runs that would stay out anyway. */
+    public Set<String> patternsKeptOutBy(List<Forgetting> standing) {
+        Forgettings orders = new Forgettings(standing);
+        Forgettings own = new Forgettings(rest.getForgettingsList());
         return runs.stream()
                 .map(HeapRoom::awaitFor)
+                .filter(run -> run.getEndMillis() != 0 && own.covering(run).isEmpty())
                 .flatMap(run -> orders.covering(run).stream())
                 .map(order -> JobNames.fromStored(order.getPattern()))
                 .collect(Collectors.toCollection(TreeSet::new));

@@ -41,7 +41,7 @@ class FollowedNightTest {
             int job = random.nextInt(JOBS + 1);
             List<JobRun> running = log.running();
             if (random.nextInt(30) == 0) {
-                log.apply(following.forgetting(nameOf(job)));
+                log.apply(following.forgetting(nameOf(job)).change());
             } else if (running.isEmpty() || random.nextInt(3) == 0) {
                 store(run(job, nowMillis - random.nextLong(60 * MINUTE_MILLIS)).clearEndMillis());
             } else if (random.nextInt(10) == 0) {

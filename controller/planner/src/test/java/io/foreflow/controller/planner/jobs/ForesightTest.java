@@ -350,7 +350,7 @@ class ForesightTest {
     void whatIsForgottenOrOldStaysAwayThoughItIsListedAgain() {
         usualNights(0);
         List<JobRun> listed = log.runs();
-        log.apply(foresight.forgetting("backup*"));
+        log.apply(foresight.forgetting("backup*").change());
         assertThat(foresight.newsIn(listed)).isEmpty();
         assertThat(foresight.learnt()).hasSize(3);
 

@@ -83,7 +83,7 @@ class LongLivedTest {
     @CsvSource({"true", "false"})
     void aBatchJobThatHungForDaysIsStillOfTheBatch(boolean wasKilled) {
         batch();
-        log.apply(foresight.forgetting("publish"));
+        log.apply(foresight.forgetting("publish").change());
         List.of(5, 4, 1).forEach(back -> ran("publish", 3.5 - 24 * back, 4.5 - 24 * back));
         add("publish", 3.5 - 72, 3.5 - 30, wasKilled);
 

@@ -57,7 +57,7 @@ class StoredRunsTest {
         add("app-usage", TONIGHT - DAY);
         add("finance", TONIGHT - DAY + HOUR);
         poll();
-        log.apply(foresight.forgetting("app-*"));
+        log.apply(foresight.forgetting("app-*").change());
         poll();
 
         assertThat(log.runs()).extracting(JobRun::getName).containsExactly("finance");
@@ -172,7 +172,7 @@ class StoredRunsTest {
         add("clicks", nowMillis + HOUR);
         add("clicks", nowMillis + 365 * DAY);
         poll();
-        log.apply(foresight.forgetting("clicks"));
+        log.apply(foresight.forgetting("clicks").change());
         poll();
         assertThat(log.runs()).isEmpty();
 
@@ -187,9 +187,9 @@ class StoredRunsTest {
         add("ledger", TONIGHT - DAY);
         IntStream.range(0, 1100).forEach(job -> add("clicks", TONIGHT + job));
         poll();
-        log.apply(foresight.forgetting("ledger"));
+        log.apply(foresight.forgetting("ledger").change());
         nowMillis -= 365 * DAY;
-        log.apply(foresight.forgetting("clicks"));
+        log.apply(foresight.forgetting("clicks").change());
         nowMillis += 365 * DAY;
         poll();
 
@@ -285,9 +285,9 @@ class StoredRunsTest {
         listed.add(running.toBuilder().setId("twin").setEndMillis(TONIGHT + 1).build());
         add("ingest-small", TONIGHT + HOUR);
         poll();
-        assertThat(foresight.countRuns("ingest*")).isEqualTo(3);
+        assertThat(foresight.forgetting("ingest*").runs()).isEqualTo(3);
 
-        log.apply(foresight.forgetting("ingest*"));
+        log.apply(foresight.forgetting("ingest*").change());
         assertThat(log.runs()).containsExactly(running);
 
         listed.set(
@@ -305,7 +305,7 @@ class StoredRunsTest {
         poll();
         log.apply(RunLogChange.newBuilder().addRuns(unlisted).build());
 
-        log.apply(foresight.forgetting("ingest"));
+        log.apply(foresight.forgetting("ingest").change());
 
         assertThat(log.runs()).extracting(JobRun::getId).containsExactly(unlisted.getId());
     }
@@ -380,7 +380,7 @@ class StoredRunsTest {
     void whatASavedLogHadForgottenStaysForgotten(long startTonightMillis) {
         add("clicks", TONIGHT + startTonightMillis);
         poll();
-        RunLogChange saved = foresight.forgetting("clicks");
+        RunLogChange saved = foresight.forgetting("clicks").change();
 
         log.apply(newsInSaved(saved).orElseThrow());
         poll();
@@ -393,7 +393,7 @@ class StoredRunsTest {
     void manyRunsDatedAheadThatASavedLogHadForgottenStayForgotten() {
         IntStream.rangeClosed(0, 100).forEach(i -> add("clicks", TONIGHT + 365 * DAY + i));
         poll();
-        RunLogChange saved = foresight.forgetting("clicks");
+        RunLogChange saved = foresight.forgetting("clicks").change();
 
         newsInSaved(saved).ifPresent(log::apply);
         poll();
@@ -408,7 +408,7 @@ class StoredRunsTest {
         add("clicks", TONIGHT - DAY);
         IntStream.range(0, ahead).forEach(i -> add("clicks", TONIGHT + 365 * DAY + i));
         poll();
-        log.apply(foresight.forgetting("clicks"));
+        log.apply(foresight.forgetting("clicks").change());
         RunLogChange saved = snapshot();
         JobRun since = add("clicks", TONIGHT + DAY);
         nowMillis += daysLater * DAY;
@@ -436,7 +436,7 @@ class StoredRunsTest {
         IntStream.range(0, ahead).forEach(i -> add("clicks", TONIGHT + 365 * DAY + i));
         poll();
 
-        assertThat(foresight.forgetting("clicks").getForgettingsList())
+        assertThat(foresight.forgetting("clicks").change().getForgettingsList())
                 .filteredOn(order -> order.getPattern().equals("clicks"))
                 .allMatch(order -> order.getUntilMillis() <= nowMillis);
     }
@@ -450,13 +450,13 @@ class StoredRunsTest {
         }
         poll();
         assertThat(foresight.learnt()).extracting(LearntJob::name).containsOnly("load 1", "load 2", "load #");
-        assertThat(foresight.countRuns("load #")).isEqualTo(3);
+        assertThat(foresight.forgetting("load #").runs()).isEqualTo(3);
 
-        log.apply(foresight.forgetting("load #"));
+        log.apply(foresight.forgetting("load #").change());
         poll();
 
         assertThat(foresight.learnt()).extracting(LearntJob::name).containsOnly("load 1", "load 2");
-        assertThat(foresight.countRuns("load #")).isZero();
+        assertThat(foresight.forgetting("load #").runs()).isZero();
         assertThat(restored(snapshot())).hasSize(6);
     }
 
@@ -469,12 +469,12 @@ class StoredRunsTest {
             add("load 1", TONIGHT - back * DAY + HOUR);
         }
         poll();
-        log.apply(foresight.forgetting("load #"));
+        log.apply(foresight.forgetting("load #").change());
         restore(snapshot());
         foresight = leaderWith(Duration.ofDays(1));
 
-        assertThat(foresight.countRuns("load #")).isZero();
-        log.apply(foresight.forgetting("load #"));
+        assertThat(foresight.forgetting("load #").runs()).isZero();
+        log.apply(foresight.forgetting("load #").change());
         poll();
         assertThat(log.runs()).hasSize(nights).allMatch(run -> run.getName().equals("load 1"));
     }
@@ -486,7 +486,7 @@ class StoredRunsTest {
             add("load 1", TONIGHT - back * DAY + HOUR);
         }
         poll();
-        log.apply(foresight.forgetting("load #"));
+        log.apply(foresight.forgetting("load #").change());
         RunLogChange saved = snapshot();
         listed.clear();
         restore(RunLogChange.getDefaultInstance());
@@ -497,7 +497,7 @@ class StoredRunsTest {
         assertThat(log.runs()).hasSize(3);
         assertThat(newsInSaved(saved)).isEmpty();
 
-        log.apply(foresight.forgetting("load #"));
+        log.apply(foresight.forgetting("load #").change());
 
         assertThat(log.runs()).hasSize(3);
     }
@@ -510,7 +510,7 @@ class StoredRunsTest {
         add("app-usage", TONIGHT - DAY + HOUR);
         IntStream.range(0, ahead).forEach(i -> add("app-usage", TONIGHT + 365 * DAY + i));
         poll();
-        RunLogChange first = foresight.forgetting(pattern);
+        RunLogChange first = foresight.forgetting(pattern).change();
         RunLog upgraded = new RunLog();
         upgraded.restore(SavedLog.of(snapshot().toBuilder().mergeFrom(first).build()));
         log.apply(first);
@@ -519,7 +519,7 @@ class StoredRunsTest {
             poll();
         }
 
-        upgraded.apply(foresight.forgetting(pattern));
+        upgraded.apply(foresight.forgetting(pattern).change());
 
         assertThat(upgraded.runs()).containsExactly(other);
     }
@@ -529,8 +529,9 @@ class StoredRunsTest {
         add("ledger", TONIGHT - DAY);
         add("clicks", TONIGHT - DAY + HOUR);
         poll();
-        log.apply(foresight.forgetting("ledger"));
-        IntStream.range(0, 1100).forEach(repeat -> log.apply(foresight.forgetting("clicks")));
+        log.apply(foresight.forgetting("ledger").change());
+        IntStream.range(0, 1100)
+                .forEach(repeat -> log.apply(foresight.forgetting("clicks").change()));
         poll();
 
         assertThat(log.runs()).isEmpty();
@@ -542,7 +543,7 @@ class StoredRunsTest {
         poll();
         assertThat(foresight.learnt()).extracting(LearntJob::name).containsOnly("load #");
 
-        log.apply(foresight.forgetting("load #"));
+        log.apply(foresight.forgetting("load #").change());
         poll();
 
         assertThat(log.runs()).isEmpty();

@@ -35,7 +35,7 @@ class UnmatchedRulesTest {
                 .newsIn(List.of(ended("retired", 0).toBuilder().clearEndMillis().build()))
                 .ifPresent(log::apply);
         foresight.newsIn(List.of(ended("retired", 0))).ifPresent(log::apply);
-        log.apply(foresight.forgetting("retired"));
+        log.apply(foresight.forgetting("retired").change());
 
         assertThat(foresight.forecast().unmatchedRules()).containsExactly("retired");
     }
