@@ -56,7 +56,10 @@ Those models also read each test that the fixes had changed or deleted. Most are
 | `JobNamesTest` | No test asserts the label "(run 2)" any more |
 | `LineageFailoverTest` | Two of its lengths are now 0, and no longer check the chain into a sensor |
 | The NameNode's two tests of herds | Reversed with the guess that they tested, which is a known issue. Its test of a usual local disk is eased, and `SteeredTwinsIT` tries storage types with a slow disk and not an avoided one |
-| `StrayRunAlarmsTest`'s new leader, and the tests of the last fixes | Not read by another |
+| `SlowFollowerTest` | Its disk had been made four times faster before it was committed. It still fails without its fix. The first form is back as an expected failure, and it now also checks that the leader neither waits nor stops taking snapshots |
+| `PrioritiesTest`'s reused id | It had no second run, so it asked the opposite of the test of eight days, and no fix could have passed both. It now has one, and a new test keeps the priority of a job that writes a lost shuffle again |
+| `StrayRunAlarmsTest`'s new leader | It asked only for no alarm, and now asks for the exact forecast. A new test has an outage that begins two minutes after the election, which must hide nothing |
+| The other tests of the last fixes | Not read by another |
 
 ## Promises that changed
 

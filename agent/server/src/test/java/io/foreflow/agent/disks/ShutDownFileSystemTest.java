@@ -7,22 +7,44 @@ import io.foreflow.agent.session.FakeTimers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShutDownFileSystemTest {
-    /** The number is that of EXT4_IOC_SHUTDOWN. */
     private static final String SCRIPT = """
             set -e
-            truncate -s 16M image && mkfs.ext4 -q -F image && mkdir disk && mount -n -o loop image disk
+            truncate -s 16M image && mkfs.ext4 -q -F -N 32 image && mkdir disk && mount -n -o loop image disk
             echo mounted && read order
-            python3 -c 'import fcntl, os; fcntl.ioctl(os.open("disk", os.O_RDONLY), 0x8004587d, bytes(4))'
+            %s
             echo down && read order
             """;
 
+    /** The number is that of EXT4_IOC_SHUTDOWN. */
     @Test
     void diskWhoseExt4HasShutDownIsNamedDead(@TempDir Path home) throws IOException {
-        Process holder = new ProcessBuilder("unshare", "-m", "sh", "-c", SCRIPT)
+        String fault =
+                "python3 -c 'import fcntl, os; fcntl.ioctl(os.open(\"disk\", os.O_RDONLY), 0x8004587d, bytes(4))'";
+
+        assertThat(problemAfter(fault, home)).get().asString().endsWith("(sda) is dead");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the hooks try to write", withExceptions = AssertionError.class)
+    void diskThatIsReadOnlyIsNamed(@TempDir Path home) throws IOException {
+        assertThat(problemAfter("mount -n -o remount,ro disk", home)).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the hooks try to write", withExceptions = AssertionError.class)
+    void diskThatIsOutOfInodesIsNamed(@TempDir Path home) throws IOException {
+        assertThat(problemAfter("(cd disk; touch $(seq 100) 2>/dev/null || true)", home))
+                .isPresent();
+    }
+
+    private static Optional<String> problemAfter(String fault, Path home) throws IOException {
+        Process holder = new ProcessBuilder("unshare", "-m", "sh", "-c", SCRIPT.formatted(fault))
                 .directory(home.toFile())
                 .start();
         try {
@@ -39,8 +61,7 @@ class ShutDownFileSystemTest {
             holder.outputWriter().append('\n').flush();
             assertThat(holder.inputReader().readLine()).isEqualTo("down");
             timers.passMillis(6000);
-
-            assertThat(monitor.problem()).get().asString().endsWith("(sda) is dead");
+            return monitor.problem();
         } finally {
             holder.destroy();
         }

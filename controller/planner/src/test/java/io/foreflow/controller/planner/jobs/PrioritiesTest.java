@@ -137,11 +137,30 @@ class PrioritiesTest {
         dropSpent();
         assertThat(priorityOf("app-7")).isEqualTo(1);
 
-        // The next night, another run comes under that id.
+        // All its shuffles go. The next night, another run comes under that id.
+        foresight.outlook(List.of());
         uptime = uptime.plusDays(1);
+        nowMinute += DAY;
+        dropSpent();
+        priorityOf("app-7", 2);
         dropSpent();
 
-        assertThat(priorityOf("app-7")).isZero();
+        assertThat(priorityOf("app-7", 2)).isZero();
+    }
+
+    @Test
+    void aRunThatNoSourceListsKeepsItsPriorityWhenItWritesItsLostShuffleAgain() {
+        priorityOf("app-7");
+        give("app-7", new Wish.First());
+
+        foresight.outlook(List.of());
+        uptime = uptime.plusMinutes(10);
+        nowMinute += 10;
+        dropSpent();
+        priorityOf("app-7", 2);
+        dropSpent();
+
+        assertThat(priorityOf("app-7", 2)).isEqualTo(1);
     }
 
     @Test
@@ -150,8 +169,11 @@ class PrioritiesTest {
         give("app-7", new Wish.First());
         dropSpent();
         nowMinute += 30 * DAY;
-        uptime = Duration.ofDays(8);
-        assertThat(spent.find()).isEmpty();
+        for (int hour = 1; hour <= 8 * 24; hour++) {
+            uptime = Duration.ofHours(hour);
+            assertThat(priorityOf("app-7")).isEqualTo(1);
+            assertThat(spent.find()).isEmpty();
+        }
 
         uptime = Duration.ofDays(9);
         assertThat(spent.find()).hasSize(1);
@@ -215,8 +237,12 @@ class PrioritiesTest {
     }
 
     private int priorityOf(String id) {
+        return priorityOf(id, id.hashCode());
+    }
+
+    private int priorityOf(String id, int shuffle) {
         return foresight
-                .outlook(List.of(new ShuffleProgress(id.hashCode(), id, false, 1 << 30, 600)))
+                .outlook(List.of(new ShuffleProgress(shuffle, id, false, 1 << 30, 600)))
                 .byShuffle()
                 .get(0)
                 .rule()

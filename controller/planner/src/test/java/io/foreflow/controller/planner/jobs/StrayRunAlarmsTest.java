@@ -139,6 +139,19 @@ class StrayRunAlarmsTest {
         foresight.note(new Outage(millis(900), millis(900)));
 
         assertNoPage(at(901));
+        assertThat(at(901).overrunSeconds()).isEqualTo(-120 * 60);
+    }
+
+    @Test
+    void outageThatBeginsSoonAfterAnElectionHidesNoJobThatWasLostBefore() {
+        IntStream.rangeClosed(1, 5)
+                .forEach(back -> store(dated("enrich", back, 660, 840), dated("report", back, 840, 960)));
+        store(dated("enrich", 0, 660, 810).setFailed(true));
+        nowMinute = 898;
+        foresight.watchAfresh();
+        foresight.note(new Outage(millis(900), millis(900)));
+
+        assertThat(at(901).overrunSeconds()).isPositive();
     }
 
     @Test
