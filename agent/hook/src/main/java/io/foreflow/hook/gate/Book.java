@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class Book {
     private volatile Lease lease = Lease.NONE;
     private long complainedNanos;
     private @Nullable Thread logging;
+    private volatile @Nullable Thread enforcer;
 
     public Book(long budgetBytes, LongSupplier clockNanos, Consumer<String> log) {
         this.budgetBytes = budgetBytes;
@@ -163,6 +165,7 @@ public final class Book {
 
     /** Ends whatever the lease no longer covers. */
     void enforceLease() {
+        enforcer = Thread.currentThread();
         long nowNanos = clockNanos.getAsLong();
         lease.look(nowNanos);
         if (!lease.allowsHolds(nowNanos) && mayBeHolding.getAndSet(false)) {
@@ -173,14 +176,28 @@ public final class Book {
         }
     }
 
+    /** Whether nothing can need {@link #enforceLease} before its thread is unparked. */
+    boolean mayEnforcerSleep() {
+        return !lease.asksForHolds() && !mayBeHolding.get() && !mayBeMarked.get();
+    }
+
+    void wakeEnforcer() {
+        LockSupport.unpark(enforcer);
+    }
+
     void noteHolding() {
-        if (!mayBeHolding.get()) {
-            mayBeHolding.set(true);
-        }
+        note(mayBeHolding);
     }
 
     void noteMarked() {
-        mayBeMarked.set(true);
+        note(mayBeMarked);
+    }
+
+    private void note(AtomicBoolean needsLease) {
+        if (!needsLease.get()) {
+            needsLease.set(true);
+            wakeEnforcer();
+        }
     }
 
     Lease lease() {

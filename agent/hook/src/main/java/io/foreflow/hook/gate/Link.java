@@ -9,11 +9,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Paths;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hook's three threads. One finds an agent and keeps its lease, and never touches a pipe, so no agent can stop it. The
@@ -22,6 +23,9 @@ import java.util.regex.Pattern;
 public final class Link {
 
     private static final long RETRY_MILLIS = 50;
+
+    /** With nothing to enforce, it only has to notice an agent that has fallen silent. */
+    private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Each try has a new name, which would make a lasting cause seem new. */
     private static final Pattern KNOCK = Pattern.compile("(?<=knocks/|pipes/)[0-9a-f-]{36}");
@@ -70,8 +74,8 @@ public final class Link {
     }
 
     /** Returns why it ended. */
-    private String serve(Pipes pipes) throws IOException, InterruptedException {
-        BlockingQueue<String> ending = new ArrayBlockingQueue<>(1);
+    private String serve(Pipes pipes) throws IOException {
+        AtomicReference<@Nullable String> ending = new AtomicReference<>();
         Session session = new Session(book, pid());
         try {
             start("foreflow-hook-writer", ending, () -> session.writeTo(pipes.out()));
@@ -79,8 +83,13 @@ public final class Link {
             while (session.isAlive()) {
                 long lookedNanos = book.clockNanos.getAsLong();
                 book.enforceLease();
-                long sleepNanos = book.lease().untilLookNanos(lookedNanos, book.clockNanos.getAsLong());
-                String why = ending.poll(sleepNanos, TimeUnit.NANOSECONDS);
+                LockSupport.parkNanos(
+                        book.mayEnforcerSleep()
+                                ? REST_NANOS
+                                : book.lease().untilLookNanos(lookedNanos, book.clockNanos.getAsLong()));
+                // A server may interrupt all threads, and parking would then never wait again.
+                Thread.interrupted();
+                String why = ending.get();
                 if (why != null) {
                     return why;
                 }
@@ -111,13 +120,14 @@ public final class Link {
         }
     }
 
-    private static void start(String name, BlockingQueue<String> ending, Work work) {
+    private void start(String name, AtomicReference<@Nullable String> ending, Work work) {
         startThread(name, () -> {
             try {
                 work.run();
             } catch (Throwable e) {
-                ending.offer(e.toString());
+                ending.compareAndSet(null, e.toString());
             }
+            book.wakeEnforcer();
         });
     }
 

@@ -75,7 +75,11 @@ final class Session implements Orders {
         // An agent that has missed events cannot release what it has not heard of.
         if (isWelcome() && !outbox.isClosed()) {
             heardNanos = book.clockNanos.getAsLong();
+            boolean beginsHolds = hold && !lease.asksForHolds();
             lease.renew(heardNanos, hold, marksMillis);
+            if (beginsHolds) {
+                book.wakeEnforcer();
+            }
             outbox.gatherFor(Math.min(gatherMillis, GATHER_MILLIS_MAX));
             if (heardNanos - answeredNanos >= ANSWER_NANOS) {
                 answeredNanos = heardNanos;

@@ -2,6 +2,7 @@ package io.foreflow.hook.gate;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.management.ThreadMXBean;
 import io.foreflow.hook.protocol.Events;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,9 +109,13 @@ class GateTest {
                     renew();
                 }
                 book.enforceLease();
-                while (!alarms.isEmpty() && alarms.peek().atNanos <= elapsedNanos) {
-                    alarms.remove().task.run();
-                }
+                runDueTasks();
+            }
+        }
+
+        void runDueTasks() {
+            while (!alarms.isEmpty() && alarms.peek().atNanos <= elapsedNanos) {
+                alarms.remove().task.run();
             }
         }
 
@@ -176,6 +182,45 @@ class GateTest {
         rig.book.enforceLease();
 
         assertThat(rig.dscp).isZero();
+    }
+
+    @Test
+    void theLeasesThreadSleepsOnlyWhileNothingIsHeldOrMarked() {
+        rig.gate.opened(1, 1, new byte[0]);
+        assertThat(rig.book.mayEnforcerSleep()).as("while holds are asked for").isFalse();
+        rig.ask(1, 0, false);
+        rig.lease.renew(rig.startNanos, false, Orders.LEASE_MILLIS);
+        assertThat(rig.book.mayEnforcerSleep()).as("with a request held").isFalse();
+        rig.passMillis(5, false);
+        assertThat(rig.served).hasSize(1);
+        assertThat(rig.book.mayEnforcerSleep()).isTrue();
+
+        rig.gate.order(46, rig.lease);
+        rig.runDueTasks();
+        assertThat(rig.book.mayEnforcerSleep()).as("with a mark on").isFalse();
+        rig.passMillis(Orders.LEASE_MILLIS, false);
+        assertThat(rig.dscp).isZero();
+        assertThat(rig.book.mayEnforcerSleep()).isTrue();
+    }
+
+    @Test
+    void aMarkWakesTheLeasesThread() {
+        rig.gate.opened(1, 1, new byte[0]);
+        rig.lease.renew(rig.startNanos, false, Orders.LEASE_MILLIS);
+        Thread enforcer = new Thread(() -> {
+            rig.book.enforceLease();
+            while (rig.book.mayEnforcerSleep()) {
+                LockSupport.park();
+            }
+        });
+        enforcer.setDaemon(true);
+        enforcer.start();
+        await().until(() -> enforcer.getState() == Thread.State.WAITING);
+
+        rig.gate.order(46, rig.lease);
+        rig.runDueTasks();
+
+        await().until(() -> !enforcer.isAlive());
     }
 
     @Test

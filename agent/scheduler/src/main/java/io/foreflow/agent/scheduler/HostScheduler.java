@@ -74,8 +74,13 @@ public interface HostScheduler extends Observer, Guidance {
         }
     }
 
-    /** Whether all that is being read seems to be in memory. If so, news of files can wait a little. */
+    /** Whether all that is being read seems to be in memory. */
     default boolean hasNothingToGain() {
+        return false;
+    }
+
+    /** Whether it has nothing to gain, and knows of no block so long that it would read it ahead all the same. */
+    default boolean wouldHoldNothing() {
         return false;
     }
 

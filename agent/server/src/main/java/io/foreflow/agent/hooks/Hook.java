@@ -80,6 +80,7 @@ final class Hook implements HookListener {
     final Orders orders;
     final HookState state;
     final ServerMarks marks;
+    final Renewals renewals;
 
     private final Hooks hooks;
     private final Session session;
@@ -107,6 +108,8 @@ final class Hook implements HookListener {
     private boolean isService;
 
     private boolean steersTasks;
+    private boolean isOfHdfs;
+    private boolean hasDataNode;
     /** Why it can give no task the hook, which holds for as long as its server runs. */
     private Optional<String> tasksRefusal = Optional.empty();
 
@@ -125,6 +128,7 @@ final class Hook implements HookListener {
         this.dataNode = hooks.tables.dataNode(orders, uid, memory);
         this.hooks = hooks;
         this.marks = new ServerMarks(hooks.paths, orders::probe, hooks.timers::nanoTime);
+        this.renewals = new Renewals(orders, hooks.paths);
         this.session = hooks.session;
         this.orders = orders;
         this.uid = uid;
@@ -156,6 +160,15 @@ final class Hook implements HookListener {
         return steersTasks && tasksRefusal.isEmpty();
     }
 
+    /** Until it has found a server, it may. */
+    boolean mayServeShuffles() {
+        return !isOfHdfs;
+    }
+
+    boolean hasDataNode() {
+        return hasDataNode;
+    }
+
     int connections() {
         return clients.size();
     }
@@ -185,6 +198,8 @@ final class Hook implements HookListener {
         } else {
             state.stoodAside(framework, true, "the agent is not set to watch this framework's files");
         }
+        isOfHdfs = state.status().isOfHdfs();
+        hasDataNode |= framework.equals(BlockCall.FRAMEWORK);
     }
 
     @Override
@@ -231,6 +246,7 @@ final class Hook implements HookListener {
         if (!replayed) {
             replayed = true;
             hooks.renew(this);
+            session.heard(session.readClock());
             recovery.begin();
         }
     }
@@ -240,7 +256,12 @@ final class Hook implements HookListener {
         Optional<Calls> calls = callsOf.apply(framework);
         if (calls.isPresent() && !clients.containsKey(connection) && take(CONNECTION_BYTES)) {
             HookedSocket socket = new HookedSocket(
-                    hooks.paths, marks, server, client, dscp -> orders.mark(connection, dscp), hooks.timers::nanoTime);
+                    hooks.paths,
+                    marks,
+                    server,
+                    client,
+                    dscp -> renewals.mark(connection, dscp, hooks.timers.nanoTime()),
+                    hooks.timers::nanoTime);
             ServedConnection hooked = new ServedConnection(session, socket.clientHost, socket::steer);
             if (server.equals(ServiceLog.NO_SOCKET)) {
                 hooked.meter.untimed();

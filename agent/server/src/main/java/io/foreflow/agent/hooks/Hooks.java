@@ -78,6 +78,7 @@ public final class Hooks {
     private volatile String directory = "";
     private volatile Supplier<Optional<String>> doorProblem = Optional::empty;
     private volatile BooleanSupplier hasDoor = () -> false;
+    private boolean schedulesTables = true;
     private long refusedStreams;
     private long steeredReads;
     private long steeredReplicas;
@@ -98,6 +99,7 @@ public final class Hooks {
         for (Reason reason : Reason.values()) {
             letGo.put(nameOf(reason), 0L);
         }
+        session.restUnless(this::needsTicks);
     }
 
     /**
@@ -156,12 +158,13 @@ public final class Hooks {
      * request.
      */
     public void tick() {
+        schedulesTables = tables.isActive();
         for (Hook hook : connected) {
             if (hook.hasReplayed()) {
                 renew(hook);
             }
         }
-        services.roundEnded();
+        services.roundEnded(timers.nanoTime());
         session.adapter().gatherFor(isSteering() ? 0 : Session.TICK_NANOS);
     }
 
@@ -274,14 +277,30 @@ public final class Hooks {
         heapByGuest.keySet().removeIf(uid -> connected.stream().noneMatch(other -> other.uid == uid));
     }
 
-    /**
-     * Where all seems cached the scheduler releases at once, so a hold only adds a round trip. A busy server is spared that. For a
-     * quiet one it costs next to nothing, and the agent then finds each call's files while they are sure to be there.
-     */
+    private boolean needsTicks() {
+        for (Hook hook : connected) {
+            if (hook.renewals.isLeased() || mayHold(hook) || mayMark(hook)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A hold that the agent would end at once only adds a round trip. */
+    private boolean mayHold(Hook hook) {
+        return session.isActive()
+                && ((hook.hasDataNode() && schedulesTables)
+                        || (hook.mayServeShuffles() && !session.scheduler().wouldHoldNothing()));
+    }
+
+    private boolean mayMark(Hook hook) {
+        return hook.mayServeShuffles() && paths.hasMarks();
+    }
+
     void renew(Hook hook) {
         boolean isBusy = hook.takeRecentAnswers() >= BUSY_ANSWERS;
         renew(hook, isBusy);
-        if (session.isActive()) {
+        if (hook.renewals.isLeased()) {
             // Twice a tick, so that the lease outlasts a turn of the loop, or a collection, of 80 ms.
             timers.after(
                     timers.untilRoundNanos(Session.TICK_NANOS / 2),
@@ -289,16 +308,17 @@ public final class Hooks {
         }
     }
 
+    /** Where all seems cached, only the longest blocks are still read ahead. A busy server's are mostly short. */
     private void renew(Hook hook, boolean isBusy) {
         boolean holds = session.isActive()
                 && !starvation.isStarved(timers.nanoTime())
+                && mayHold(hook)
                 && !(session.scheduler().hasNothingToGain() && isBusy);
         boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
         int gatherMillis = holds && !isBusy ? 0 : holds || isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         long nowNanos = timers.nanoTime();
         hook.marks.renew(nowNanos);
-        hook.orders.date(nowNanos);
-        hook.orders.renew(holds, gatherMillis, paths.marksMillis(nowNanos));
+        hook.renewals.renew(holds, mayMark(hook), gatherMillis, nowNanos);
     }
 
     /** Only a path must be chosen in the few milliseconds between a reducer's start and its requests. */

@@ -97,6 +97,11 @@ public final class Paths {
         return marks.get().filter(SocketMarks::isOn).isPresent();
     }
 
+    /** Whether any connection has a mark, or is waiting for one. */
+    boolean hasMarks() {
+        return marks.get().filter(SocketMarks::isWatching).isPresent();
+    }
+
     boolean areMarkedByLinux() {
         return expectsRules && areMarked();
     }

@@ -106,6 +106,11 @@ public final class SocketMarks implements MeterBinder {
         return on;
     }
 
+    /** Whether any connection has a mark, or is waiting for one. */
+    public boolean isWatching() {
+        return !watched.isEmpty();
+    }
+
     /** Every connection goes back to hashing until it is steered again. */
     public void clearAll() {
         while (!watched.isEmpty()) {

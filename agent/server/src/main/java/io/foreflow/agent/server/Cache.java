@@ -48,6 +48,11 @@ public interface Cache {
         return Optional.empty();
     }
 
+    /** False only if {@link #tablesOn} is known to give no disk. */
+    default boolean mayHaveTablesToSchedule() {
+        return true;
+    }
+
     /** Begins a load that nobody waits for. Waiting would read back pages that have been sent and dropped meanwhile. */
     default void startLoad(Range range) {}
 

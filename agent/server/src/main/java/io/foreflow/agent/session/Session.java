@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ public final class Session {
      * outlasts a turn of the loop, or a collection, of over 100 ms.
      */
     public static final long TICK_NANOS = 40_000_000;
+
+    /** While no fetch is followed and no hook has a lease. The disks are looked at this often anyway. */
+    public static final long RESTING_TICK_NANOS = 250_000_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
@@ -61,6 +65,10 @@ public final class Session {
     private long nowNanos;
     private long alarmNanos = NO_ALARM;
     private boolean settleRequested;
+    private Runnable onTick = () -> {};
+    private BooleanSupplier needsTicks = () -> true;
+    private long tickNanos = TICK_NANOS;
+    private long ticks;
 
     public Session(
             Timers timers,
@@ -83,8 +91,14 @@ public final class Session {
 
     /** {@code onTick} runs at each tick. */
     public void start(Runnable onTick) {
+        this.onTick = onTick;
         adapter.watch();
-        tickLater(onTick);
+        tickLater();
+    }
+
+    /** It is asked after each batch of events during a rest, which it then ends at once. */
+    public void restUnless(BooleanSupplier needsTicks) {
+        this.needsTicks = needsTicks;
     }
 
     public Mode mode() {
@@ -212,21 +226,40 @@ public final class Session {
 
         clearMarks.run();
         busy.removeIf(connection -> !connection.tick());
+        endRestIfNeeded();
     }
 
-    private void tickLater(Runnable onTick) {
-        long delayNanos = timers.untilRoundNanos(TICK_NANOS);
+    private void tickLater() {
+        tickNanos = mayRest() ? RESTING_TICK_NANOS : TICK_NANOS;
+        long delayNanos = timers.untilRoundNanos(tickNanos);
         long dueNanos = timers.nanoTime() + delayNanos;
+        long ticksBefore = ticks;
         timers.after(delayNanos, () -> {
-            longestTurn.age(readClock());
-            longestTurn.add(nowNanos - dueNanos);
-            busy.removeIf(connection -> !connection.tick());
-            longWaits.look(busy, nowNanos).ifPresent(LOG::info);
-            onTick.run();
-
-            requestSettle();
-            tickLater(onTick);
+            if (ticks == ticksBefore) {
+                longestTurn.age(readClock());
+                longestTurn.add(nowNanos - dueNanos);
+                tick();
+            }
         });
+    }
+
+    private void tick() {
+        ticks++;
+        busy.removeIf(connection -> !connection.tick());
+        longWaits.look(busy, nowNanos).ifPresent(LOG::info);
+        onTick.run();
+        requestSettle();
+        tickLater();
+    }
+
+    private boolean mayRest() {
+        return busy.isEmpty() && !needsTicks.getAsBoolean();
+    }
+
+    private void endRestIfNeeded() {
+        if (tickNanos != TICK_NANOS && !mayRest()) {
+            tick();
+        }
     }
 
     private void requestSettle() {
@@ -249,12 +282,13 @@ public final class Session {
             settleRequested = false;
             setAlarm(delayNanos);
         }
+        endRestIfNeeded();
     }
 
     private void setAlarm(long delayNanos) {
         // The next tick comes in time for any longer delay.
         long dueNanos = nowNanos + delayNanos;
-        if (delayNanos < TICK_NANOS && (alarmNanos == NO_ALARM || dueNanos - alarmNanos < 0)) {
+        if (delayNanos < tickNanos && (alarmNanos == NO_ALARM || dueNanos - alarmNanos < 0)) {
             alarmNanos = dueNanos;
             timers.after(delayNanos, () -> {
                 alarmNanos = alarmNanos == dueNanos ? NO_ALARM : alarmNanos;

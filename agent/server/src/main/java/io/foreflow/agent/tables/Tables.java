@@ -85,7 +85,7 @@ public final class Tables {
                 timers,
                 memory,
                 cache::areWritesBehind,
-                () -> readsAhead && session.isActive() && session.trial().isAll(),
+                () -> readsAhead && session.isActive() && session.trial().isAll() && cache.mayHaveTablesToSchedule(),
                 cache::tablesOn,
                 Executors.newCachedThreadPool(new DefaultThreadFactory("find-volume", true)),
                 metrics);
@@ -101,7 +101,8 @@ public final class Tables {
         return loads.describe("the agent cannot open or read the DataNode's blocks in %s. See docs/tables.md");
     }
 
-    boolean isActive() {
+    /** If not, a DataNode need tell of no read. */
+    public boolean isActive() {
         return isActive.getAsBoolean();
     }
 

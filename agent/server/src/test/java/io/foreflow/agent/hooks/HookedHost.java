@@ -55,6 +55,7 @@ final class HookedHost {
     long leaseLeftNanos;
     long coreWaitNanos;
     boolean failsLoads;
+boolean mayHaveTablesToSchedule = true;
     final SocketMarks marks = new SocketMarks(new CodePoints(2, 1), now -> leaseLeftNanos, now -> {});
     final Session session;
     final ToyCalls calls;
@@ -177,7 +178,9 @@ final class HookedHost {
 
         Renewal nextRenewal() {
             renewals.clear();
-            timers.passMillis(Session.TICK_NANOS / 1_000_000);
+            while (renewals.isEmpty()) {
+                timers.passMillis(Session.TICK_NANOS / 1_000_000);
+            }
             return renewals.get(0);
         }
 
@@ -214,7 +217,12 @@ final class HookedHost {
         }
 
         @Override
-        public long spareBytes() {
+public boolean mayHaveTablesToSchedule() {
+return mayHaveTablesToSchedule;
+}
+
+@Override
+public long spareBytes() {
             return readsAhead ? 1_000_000_000 : 0;
         }
 

@@ -34,8 +34,10 @@ import io.foreflow.common.plan.Reports;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Routes one host's events to the parts that predict, guide and read, and their decisions to the caller. */
 public final class PredictiveScheduler implements HostScheduler {
@@ -56,6 +58,9 @@ public final class PredictiveScheduler implements HostScheduler {
     private final CacheProbe probe;
     private final Dispatcher dispatcher;
     private final Shuffles shuffles;
+
+    /** Those with a block that is read ahead whatever seems to be cached. */
+    private final Set<LocalShuffle> withLongBlocks = new ReferenceOpenHashSet<>();
 
     private boolean ticking;
     private long tickedNanos;
@@ -98,6 +103,9 @@ public final class PredictiveScheduler implements HostScheduler {
             predictor.outputRemoved(local);
             inventory.remove(local);
             dispatcher.outputRemoved(local, nowNanos);
+            if (local.shuffle.outputs.isEmpty()) {
+                withLongBlocks.remove(local.shuffle);
+            }
         }
     }
 
@@ -191,6 +199,11 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public boolean wouldHoldNothing() {
+        return hasNothingToGain() && withLongBlocks.isEmpty();
+    }
+
+    @Override
     public boolean expectsTransfers(long nowNanos) {
         return predictor.expectsTransfers(nowNanos);
     }
@@ -260,6 +273,7 @@ public final class PredictiveScheduler implements HostScheduler {
         }
         Request request = dispatcher.requested(fetch, output, nowNanos);
         fetch.open(request);
+        noteBlock(output, request.sizeBytes);
 
         if (fetch.destination() == host && file.isPrivateToItsWriter()) {
             shuffles.reducerSeen(output.shuffle, request.firstPartition, request.endPartition, true, nowNanos);
@@ -379,10 +393,17 @@ public final class PredictiveScheduler implements HostScheduler {
         if (output == null) {
             output = inventory.add(file);
             predictor.outputWritten(output, nowNanos);
+            noteBlock(output, output.remainingBytes > CacheProbe.BLOCK_MAX_BYTES ? file.partitionMaxBytes() : 0);
             news.outputWritten(output.shuffle);
             dispatcher.outputWritten(output, nowNanos);
         }
         return output;
+    }
+
+    private void noteBlock(LocalOutput output, long bytes) {
+        if (bytes > CacheProbe.BLOCK_MAX_BYTES && !output.removed) {
+            withLongBlocks.add(output.shuffle);
+        }
     }
 
     private void readAheadFor(LocalShuffle shuffle, Reducer reducer, long nowNanos) {

@@ -83,6 +83,13 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public boolean mayHaveTablesToSchedule() {
+        return monitor.health().stream()
+                        .anyMatch(disk -> disk.seeks() || disk.device().isEmpty())
+                || monitor.healthOfTables().isEmpty();
+    }
+
+    @Override
     public void startLoad(Range range) {
         diskOf(range).startIndex(range.file(), range.offset(), range.end());
     }
