@@ -19,6 +19,7 @@ public final class SocketDiagnostics {
     private static final int AF_NETLINK = 16;
     private static final int SOCK_RAW_NONBLOCK_CLOEXEC = 3 | Libc.O_NONBLOCK | Libc.O_CLOEXEC;
     private static final int NETLINK_SOCK_DIAG = 4;
+    private static final short TCPDIAG_GETSOCK = 18;
     private static final short SOCK_DIAG_BY_FAMILY = 20;
     private static final short NLM_F_REQUEST = 1;
     private static final short NLM_F_DUMP = 0x300;
@@ -28,10 +29,12 @@ public final class SocketDiagnostics {
     private static final int ECN_BITS = 2;
     private static final byte TCP_ESTABLISHED = 1;
     private static final byte TCP_LISTEN = 10;
+    private static final int ALL_STATES = -1;
     private static final long NO_COOKIE = -1;
 
-    // The sizes of struct nlmsghdr, inet_diag_req_v2, inet_diag_msg and rtattr.
+    // The sizes of struct nlmsghdr, inet_diag_req, inet_diag_req_v2, inet_diag_msg and rtattr.
     private static final int HEADER_BYTES = 16;
+    private static final int LIST_REQUEST_BYTES = 60;
     private static final int REQUEST_BYTES = 56;
     private static final int MESSAGE_BYTES = 72;
     private static final int ATTRIBUTE_BYTES = 4;
@@ -67,23 +70,29 @@ public final class SocketDiagnostics {
 
     /** Gives each established connection's ends and {@code tcp_info}, which is valid during the call. It takes milliseconds. */
     public void forEachConnection(BiConsumer<Ends, ByteBuffer> visitor) {
-        // Java's sockets are of the second family, whichever their addresses are.
-        for (int family : new int[] {AF_INET, AF_INET6}) {
-            beginRequest(NLM_F_DUMP, family, INET_DIAG_INFO, 1 << TCP_ESTABLISHED)
-                    .put(new byte[SOCKET_ID_BYTES]);
-            for (long length = send(); length > 0; length = receive()) {
-                for (int at = 0; at < length && isSocketAt(at); at += aligned(buffer.getInt(at))) {
-                    Ends ends = new Ends(
-                            endAt(at, family, LOCAL_ADDRESS_OFFSET, LOCAL_PORT_OFFSET),
-                            endAt(at, family, PEER_ADDRESS_OFFSET, PEER_PORT_OFFSET));
-                    attributeAt(at, INET_DIAG_INFO).ifPresent(info -> visitor.accept(ends, info));
-                }
+        // Each listing walks the kernel's whole table, however empty. Only this older request lists both families in
+        // one.
+        buffer.clear()
+                .putInt(HEADER_BYTES + LIST_REQUEST_BYTES)
+                .putShort(TCPDIAG_GETSOCK)
+                .putShort((short) (NLM_F_REQUEST | NLM_F_DUMP))
+                .putLong(0)
+                .put(new byte[] {0, 0, 0, 1 << (INET_DIAG_INFO - 1)})
+                .put(new byte[SOCKET_ID_BYTES])
+                .putInt(1 << TCP_ESTABLISHED)
+                .putInt(0);
+        for (long length = send(); length > 0; length = receive()) {
+            for (int at = 0; at < length && typeAt(at) == TCPDIAG_GETSOCK; at += aligned(buffer.getInt(at))) {
+                Ends ends = new Ends(
+                        endAt(at, LOCAL_ADDRESS_OFFSET, LOCAL_PORT_OFFSET),
+                        endAt(at, PEER_ADDRESS_OFFSET, PEER_PORT_OFFSET));
+                attributeAt(at, INET_DIAG_INFO).ifPresent(info -> visitor.accept(ends, info));
             }
         }
     }
 
     private Optional<ByteBuffer> ask(short attribute, InetSocketAddress local, InetSocketAddress remote) {
-        beginRequest(0, local.getAddress() instanceof Inet4Address ? AF_INET : AF_INET6, attribute, -1);
+        beginRequest(local.getAddress() instanceof Inet4Address ? AF_INET : AF_INET6, attribute);
         for (InetSocketAddress end : new InetSocketAddress[] {local, remote}) {
             buffer.put((byte) (end.getPort() >> 8)).put((byte) end.getPort());
         }
@@ -93,40 +102,43 @@ public final class SocketDiagnostics {
         }
         buffer.putInt(0).putLong(NO_COOKIE);
         // For a connection that has gone, the kernel describes the socket that listens on its port.
-        return send() < HEADER_BYTES + MESSAGE_BYTES || !isSocketAt(0) || buffer.get(HEADER_BYTES + 1) == TCP_LISTEN
+        return send() < HEADER_BYTES + MESSAGE_BYTES
+                        || typeAt(0) != SOCK_DIAG_BY_FAMILY
+                        || buffer.get(HEADER_BYTES + 1) == TCP_LISTEN
                 ? Optional.empty()
                 : attributeAt(0, attribute);
     }
 
     /** All but the socket's id. */
-    private ByteBuffer beginRequest(int flags, int family, short attribute, int states) {
-        return buffer.clear()
+    private void beginRequest(int family, short attribute) {
+        buffer.clear()
                 .putInt(HEADER_BYTES + REQUEST_BYTES)
                 .putShort(SOCK_DIAG_BY_FAMILY)
-                .putShort((short) (NLM_F_REQUEST | flags))
+                .putShort(NLM_F_REQUEST)
                 .putLong(0)
                 .put((byte) family)
                 .put(IPPROTO_TCP)
                 .put((byte) (1 << (attribute - 1)))
                 .put((byte) 0)
-                .putInt(states);
+                .putInt(ALL_STATES);
     }
 
     /** Returns the length of the answer's first part, or -1. */
     private long send() {
-        return Libc.send(netlink, buffer.clear(), HEADER_BYTES + REQUEST_BYTES, 0) < 0 ? -1 : receive();
+        return Libc.send(netlink, buffer.flip(), buffer.limit(), 0) < 0 ? -1 : receive();
     }
 
     private long receive() {
-        return Libc.recv(netlink, buffer, buffer.capacity(), 0);
+        return Libc.recv(netlink, buffer.clear(), buffer.capacity(), 0);
     }
 
-    /** Otherwise the message is an error, or the end of a list. */
-    private boolean isSocketAt(int message) {
-        return buffer.getShort(message + Integer.BYTES) == SOCK_DIAG_BY_FAMILY;
+    /** That of the request, unless the message is an error or the end of a list. */
+    private short typeAt(int message) {
+        return buffer.getShort(message + Integer.BYTES);
     }
 
-    private InetSocketAddress endAt(int message, int family, int addressOffset, int portOffset) {
+    private InetSocketAddress endAt(int message, int addressOffset, int portOffset) {
+        byte family = buffer.get(message + HEADER_BYTES);
         byte[] address = new byte[family == AF_INET ? Integer.BYTES : ADDRESS_BYTES];
         buffer.get(message + HEADER_BYTES + addressOffset, address);
         int portAt = message + HEADER_BYTES + portOffset;

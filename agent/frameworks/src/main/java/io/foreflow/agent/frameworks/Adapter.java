@@ -26,7 +26,7 @@ public interface Adapter extends AutoCloseable {
     /** Starts watching files and logs, and reports the map outputs that are already there. */
     void watch();
 
-    /** News of files and logs may come this much later from now on, in batches, which saves processor time. */
+    /** News of logs may come this much later from now on, in batches, which saves processor time. */
     default void gatherFor(long nanos) {}
 
     /** What reads the calls of the framework that a hook has named, if this adapter watches that framework's files. */

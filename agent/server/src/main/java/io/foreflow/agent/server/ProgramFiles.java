@@ -1,5 +1,6 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.server.pagecache.SpareMemory;
 import io.foreflow.common.Chores;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +20,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ProgramFiles {
     private static final long PERIOD_MILLIS = 5000;
+
+    /** A large cache keeps its pages for longer, so a period is left out for each gigabyte that is spare, up to this many. */
+    private static final long PERIODS_MAX = 12;
+
     private static final String JAVA = System.getProperty("java.home");
 
     /** What a start reads besides, and does not keep mapped. */
@@ -39,6 +44,9 @@ final class ProgramFiles {
 
     private static final Logger LOG = LoggerFactory.getLogger(ProgramFiles.class);
 
+    private final SpareMemory memory = new SpareMemory(Path.of("/"));
+    private long periods;
+
     private ProgramFiles() {}
 
     /** From now until the process ends. */
@@ -48,7 +56,23 @@ final class ProgramFiles {
                 0,
                 PERIOD_MILLIS,
                 "Caching the program's files",
-                ProgramFiles::touchAll);
+                new ProgramFiles()::touchIfDue);
+    }
+
+    /** The first two are never left out, since a page is kept only from its second use on. */
+    private void touchIfDue() {
+        if (periods < 2 || periods % Math.max(1, Math.min(PERIODS_MAX, spareBytes() >> 30)) == 0) {
+            touchAll();
+        }
+        periods++;
+    }
+
+    private long spareBytes() {
+        try {
+            return memory.readShareBytes();
+        } catch (IOException | RuntimeException unknown) {
+            return 0;
+        }
     }
 
     static List<Path> list() throws IOException {

@@ -55,7 +55,7 @@ final class HookedHost {
     long leaseLeftNanos;
     long coreWaitNanos;
     boolean failsLoads;
-boolean mayHaveTablesToSchedule = true;
+    boolean mayHaveTablesToSchedule = true;
     final SocketMarks marks = new SocketMarks(new CodePoints(2, 1), now -> leaseLeftNanos, now -> {});
     final Session session;
     final ToyCalls calls;
@@ -217,12 +217,12 @@ boolean mayHaveTablesToSchedule = true;
         }
 
         @Override
-public boolean mayHaveTablesToSchedule() {
-return mayHaveTablesToSchedule;
-}
+        public boolean mayHaveTablesToSchedule() {
+            return mayHaveTablesToSchedule;
+        }
 
-@Override
-public long spareBytes() {
+        @Override
+        public long spareBytes() {
             return readsAhead ? 1_000_000_000 : 0;
         }
 

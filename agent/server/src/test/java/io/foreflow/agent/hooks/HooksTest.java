@@ -1,6 +1,5 @@
 package io.foreflow.agent.hooks;
 
-import io.foreflow.hook.protocol.BlockCall;
 import static io.foreflow.agent.hooks.HookedHost.CLIENT;
 import static io.foreflow.agent.hooks.ToyCalls.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Trial;
+import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Events;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -324,62 +324,62 @@ class HooksTest {
     }
 
     @Test
-void aQuietServerHoldsNothingAndIsSeldomWokenWhileNoBlockWouldBeHeld() {
-host.answers.put("wouldHoldNothing", true);
-assertThat(server.nextRenewal().hold()).isFalse();
-server.renewals.clear();
+    void aQuietServerHoldsNothingAndIsSeldomWokenWhileNoBlockWouldBeHeld() {
+        host.answers.put("wouldHoldNothing", true);
+        assertThat(server.nextRenewal().hold()).isFalse();
+        server.renewals.clear();
 
-host.timers.passMillis(10_000);
+        host.timers.passMillis(10_000);
 
-assertThat(server.renewals).hasSizeBetween(10, 20).noneMatch(HookedHost.Server.Renewal::hold);
-}
+        assertThat(server.renewals).hasSizeBetween(10, 20).noneMatch(HookedHost.Server.Renewal::hold);
+    }
 
-@Test
-void theFirstEventThatGivesSomethingToGainEndsARest() {
-host.answers.put("wouldHoldNothing", true);
-host.timers.passMillis(1010);
-server.renewals.clear();
+    @Test
+    void theFirstEventThatGivesSomethingToGainEndsARest() {
+        host.answers.put("wouldHoldNothing", true);
+        host.timers.passMillis(1010);
+        server.renewals.clear();
 
-host.answers.put("wouldHoldNothing", false);
-server.open(1, "app", 0, 1);
-assertThat(server.renewals).as("at once").isNotEmpty();
-host.timers.passMillis(200);
+        host.answers.put("wouldHoldNothing", false);
+        server.open(1, "app", 0, 1);
+        assertThat(server.renewals).as("at once").isNotEmpty();
+        host.timers.passMillis(200);
 
-assertThat(server.renewals).hasSizeGreaterThanOrEqualTo(10).allMatch(HookedHost.Server.Renewal::hold);
-}
+        assertThat(server.renewals).hasSizeGreaterThanOrEqualTo(10).allMatch(HookedHost.Server.Renewal::hold);
+    }
 
-@Test
-void aHookThatComesDuringARestKeepsItsLease() {
-server.agent.closed("it has ended");
-host.timers.passMillis(1010);
+    @Test
+    void aHookThatComesDuringARestKeepsItsLease() {
+        server.agent.closed("it has ended");
+        host.timers.passMillis(1010);
 
-HookedHost.Server next = host.service();
-host.timers.passMillis(200);
+        HookedHost.Server next = host.service();
+        host.timers.passMillis(200);
 
-assertThat(next.renewals).hasSizeGreaterThanOrEqualTo(10).allMatch(HookedHost.Server.Renewal::hold);
-}
+        assertThat(next.renewals).hasSizeGreaterThanOrEqualTo(10).allMatch(HookedHost.Server.Renewal::hold);
+    }
 
-@Test
-void aDataNodeTellsOfReadsOnlyWhileSomeDiskMaySeek() {
-host.answers.put("wouldHoldNothing", true);
-HookedHost.Server dataNode = host.service();
-dataNode.agent.serving(BlockCall.FRAMEWORK, "3.4.1");
-assertThat(dataNode.nextRenewal().hold()).isTrue();
+    @Test
+    void aDataNodeTellsOfReadsOnlyWhileSomeDiskMaySeek() {
+        host.answers.put("wouldHoldNothing", true);
+        HookedHost.Server dataNode = host.service();
+        dataNode.agent.serving(BlockCall.FRAMEWORK, "3.4.1");
+        assertThat(dataNode.nextRenewal().hold()).isTrue();
 
-host.mayHaveTablesToSchedule = false;
-host.answers.put("wouldHoldNothing", false);
-host.timers.passMillis(100);
-assertThat(dataNode.nextRenewal().hold()).isFalse();
+        host.mayHaveTablesToSchedule = false;
+        host.answers.put("wouldHoldNothing", false);
+        host.timers.passMillis(100);
+        assertThat(dataNode.nextRenewal().hold()).isFalse();
 
-host.answers.put("wouldHoldNothing", true);
-host.timers.passMillis(1000);
-host.mayHaveTablesToSchedule = true;
-host.timers.passMillis(Session.RESTING_TICK_NANOS / 1_000_000);
-assertThat(dataNode.nextRenewal().hold()).isTrue();
-}
+        host.answers.put("wouldHoldNothing", true);
+        host.timers.passMillis(1000);
+        host.mayHaveTablesToSchedule = true;
+        host.timers.passMillis(Session.RESTING_TICK_NANOS / 1_000_000);
+        assertThat(dataNode.nextRenewal().hold()).isTrue();
+    }
 
-@Test
-void onlyABusyServerGathersItsEventsWhileItHoldsRequests() {
+    @Test
+    void onlyABusyServerGathersItsEventsWhileItHoldsRequests() {
         assertThat(server.nextRenewal().gatherMillis()).isZero();
         IntStream.range(0, Hooks.BUSY_ANSWERS).forEach(chunk -> server.answer(9, chunk));
 

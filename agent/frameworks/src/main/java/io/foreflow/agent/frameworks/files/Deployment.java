@@ -35,7 +35,7 @@ public final class Deployment implements AutoCloseable {
     private static final int LOGS_MAX = 32_768;
 
     /** Running maps fill a small page cache until the agent hears of their files. */
-    private static final long OUTPUTS_GATHER_NANOS_MAX = 15_000_000;
+    private static final long OUTPUTS_GATHER_NANOS = 15_000_000;
 
     private final List<Volume> disks;
     private final List<Volume> logs;
@@ -118,7 +118,7 @@ public final class Deployment implements AutoCloseable {
 
     /** See {@link io.foreflow.agent.frameworks.Adapter#gatherFor}. */
     public void gatherFor(long nanos) {
-        diskEvents.started().ifPresent(inotify -> inotify.gatherFor(Math.min(nanos, OUTPUTS_GATHER_NANOS_MAX)));
+        diskEvents.started().ifPresent(inotify -> inotify.gatherFor(OUTPUTS_GATHER_NANOS));
         logEvents.started().ifPresent(inotify -> inotify.gatherFor(nanos));
     }
 
