@@ -68,6 +68,11 @@ public interface HostScheduler extends Observer, Guidance {
         /** How much the cache may hold now. It is asked often, and the answer may change at any time. */
         long memoryBytes();
 
+        /** False only if all of the host's disks are known to be flash. */
+        default boolean mayAnyDiskSeek() {
+            return true;
+        }
+
         /** How much page cache the whole host has to spare, which may be more. */
         default long hostMemoryBytes() {
             return memoryBytes();

@@ -1,9 +1,10 @@
 package io.foreflow.agent.disks;
 
+import io.foreflow.agent.frameworks.files.DiskRounds;
+import io.foreflow.agent.frameworks.files.DiskThreads;
 import io.foreflow.agent.scheduler.cost.DiskCost;
 import io.foreflow.agent.session.Timers;
 import io.foreflow.linux.Inodes;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -19,7 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +62,10 @@ public final class DiskMonitor {
 
     private final Timers timers;
     private final Executor threads;
+
+    /** For what is done for every disk, and can wait for a moment. */
+    private final Executor rounds;
+
     private final long seekBytes;
     private final int shuffleDirectories;
     private final Map<DiskCounters, PhysicalDisk> disks = new HashMap<>();
@@ -70,19 +74,21 @@ public final class DiskMonitor {
     private List<Directory> directories;
     private volatile List<DiskHealth> health;
     private Set<Path> avoided = Set.of();
+    private boolean mayAnySeek = true;
     private Runnable afterLook = () -> {};
 
     /** @param seekBytes what a sound spinning disk moves in the time of a seek. Only the lab scales it */
     public DiskMonitor(List<Path> shuffles, List<Path> tables, long seekBytes, Timers timers) {
-        this(
-                shuffles,
-                tables,
-                seekBytes,
-                timers,
-                Executors.newCachedThreadPool(new DefaultThreadFactory("probe", true)));
+        this(shuffles, tables, seekBytes, timers, DiskThreads.poolOf("probe"), DiskRounds.OF_THIS_PROCESS::once);
     }
 
     DiskMonitor(List<Path> shuffles, List<Path> tables, long seekBytes, Timers timers, Executor threads) {
+        this(shuffles, tables, seekBytes, timers, threads, threads);
+    }
+
+    private DiskMonitor(
+            List<Path> shuffles, List<Path> tables, long seekBytes, Timers timers, Executor threads, Executor rounds) {
+        this.rounds = rounds;
         this.timers = timers;
         this.threads = threads;
         this.seekBytes = seekBytes;
@@ -94,9 +100,8 @@ public final class DiskMonitor {
     }
 
     public void start(Finder finder) {
-        Runnable findAll = () -> directories.forEach(directory -> find(directory, finder));
-        findAll.run();
-        timers.every(FIND_NANOS, findAll);
+        directories.forEach(directory -> find(directory, finder, threads));
+        timers.every(FIND_NANOS, () -> directories.forEach(directory -> find(directory, finder, rounds)));
         timers.every(LOOK_NANOS, this::look);
     }
 
@@ -130,6 +135,16 @@ public final class DiskMonitor {
     /** Whether any of these disks rotates, by Linux's word or by what its reads cost. They are measured from now on. */
     public boolean seeks(List<? extends DiskCounters> physical) {
         return deviceOf(physical).seeks();
+    }
+
+    /** False only if the disks under all directories are known, and none of them {@linkplain #seeks seeks}. */
+    public boolean mayAnySeek() {
+        return mayAnySeek;
+    }
+
+    /** Whether the settings name any directory of a DataNode's. */
+    public boolean knowsTables() {
+        return directories.size() > shuffleDirectories;
     }
 
     /** One for each shuffle directory by its number, and then one for each device that has only tables. Safe from any thread. */
@@ -259,12 +274,12 @@ public final class DiskMonitor {
     }
 
     /** A directory that cannot be reached keeps its last device, which is then the one to name. */
-    private void find(Directory directory, Finder finder) {
+    private void find(Directory directory, Finder finder, Executor offLoop) {
         if (directory.isBeingFound) {
             return;
         }
         directory.isBeingFound = true;
-        threads.execute(() -> {
+        offLoop.execute(() -> {
             Found found = disksUnder(directory.path, finder);
             Optional<Path> realPath = realPathOf(directory.path);
             timers.execute(() -> {
@@ -348,6 +363,8 @@ public final class DiskMonitor {
                 .toArray();
         devices.values().forEach(device -> device.compareWith(costs.length == 0 ? 0 : costs[(costs.length - 1) / 2]));
         health = describe();
+        mayAnySeek =
+                health.stream().anyMatch(disk -> disk.seeks() || disk.device().isEmpty());
         faults.take(health, timers.nanoTime());
         afterLook.run();
     }

@@ -10,6 +10,9 @@ import java.util.concurrent.Executor;
 
 /** Reads one disk's counters, and probes it when its {@link DiskJudge} asks. The event loop owns it. */
 final class PhysicalDisk {
+    /** An idle disk is asked whether it is offline only at one of so many looks. */
+    private static final int IDLE_LOOKS = 4;
+
     final DiskCounters counters;
     private final long seekBytes;
     private final boolean saysItRotates;
@@ -26,6 +29,7 @@ final class PhysicalDisk {
     private boolean isCounted;
     private boolean isGone;
     private boolean isProbing;
+    private long looks;
 
     PhysicalDisk(DiskCounters counters, long seekBytes, Timers timers, Executor threads) {
         this.counters = counters;
@@ -39,8 +43,9 @@ final class PhysicalDisk {
 
     void look() {
         Optional<DeviceCounts> totals = counters.read();
-        isGone = totals.isEmpty() || counters.isOffline();
         DeviceCounts now = totals.orElse(progress);
+        boolean isIdle = !isGone && now.inFlight() == 0 && !now.since(progress).showsProgress();
+        isGone = totals.isEmpty() || ((looks++ % IDLE_LOOKS == 0 || !isIdle) && counters.isOffline());
         if (now.bytes() < progress.bytes()) {
             // Another disk has taken its name.
             progress = now;

@@ -28,8 +28,8 @@ public final class Detours {
     /** A connection is hashed until it is found, which is soon against the time that a block takes on a weak link. */
     private static final long PAUSE_MIN_NANOS = 50_000_000;
 
-    /** So listing takes at most a twentieth of a core, however many sockets the host has. */
-    private static final int PAUSE_PER_LISTING = 20;
+    /** So listing takes at most a fortieth of a core, however many sockets the host has. */
+    private static final int PAUSE_PER_LISTING = 40;
 
     /** Each costs the event loop two system calls every 20 ms. Further ones are hashed. */
     static final int CONNECTIONS_MAX = 128;

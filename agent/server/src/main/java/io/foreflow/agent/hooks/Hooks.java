@@ -286,11 +286,17 @@ public final class Hooks {
         return false;
     }
 
-    /** A hold that the agent would end at once only adds a round trip. */
+    /** A hold that the agent would end at once only adds a round trip, unless it lets a mark go on first. */
     private boolean mayHold(Hook hook) {
         return session.isActive()
                 && ((hook.hasDataNode() && schedulesTables)
-                        || (hook.mayServeShuffles() && !session.scheduler().wouldHoldNothing()));
+                        || (hook.mayServeShuffles()
+                                && (!session.scheduler().wouldHoldNothing() || hasTransfersUnderWay())));
+    }
+
+    /** While all seems cached, the scheduler follows only the fetches that may be large. */
+    private boolean hasTransfersUnderWay() {
+        return (paths.hasMarks() || session.isFollowingFetches()) && isSteering();
     }
 
     private boolean mayMark(Hook hook) {
@@ -314,7 +320,7 @@ public final class Hooks {
                 && !starvation.isStarved(timers.nanoTime())
                 && mayHold(hook)
                 && !(session.scheduler().hasNothingToGain() && isBusy);
-        boolean isEager = session.mode() == Mode.OBSERVE || isSteering();
+        boolean isEager = session.mode() == Mode.OBSERVE || (isSteering() && mayHold(hook));
         int gatherMillis = holds && !isBusy ? 0 : holds || isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         long nowNanos = timers.nanoTime();
         hook.marks.renew(nowNanos);

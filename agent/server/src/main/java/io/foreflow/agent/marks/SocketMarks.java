@@ -1,5 +1,6 @@
 package io.foreflow.agent.marks;
 
+import io.foreflow.agent.session.Timers;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Steering;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -22,8 +23,8 @@ import java.util.function.LongUnaryOperator;
  * owns it, and time is an argument. If that thread stalls, the hook and the kernel each end the marks by themselves.
  */
 public final class SocketMarks implements MeterBinder {
-    /** How often {@link #review} should be called. The agent wakes this often anyway, to renew the hooks' leases. */
-    public static final long REVIEW_NANOS = 20_000_000;
+    /** Between two reviews. The agent then wakes this often anyway, to renew the hooks' leases. */
+    static final long REVIEW_NANOS = 20_000_000;
 
     /** A look at a socket takes two system calls, and the thread has leases to renew. More sockets than this take turns. */
     static final int LOOKS_PER_REVIEW_MAX = 500;
@@ -82,6 +83,8 @@ public final class SocketMarks implements MeterBinder {
     /** Metrics read it from another thread. */
     private final AtomicInteger allowedMarks = new AtomicInteger();
 
+    private Runnable onWatched = () -> {};
+    private boolean isReviewDue;
     private CodePoints codes;
     private boolean on = true;
     private long stalls;
@@ -118,7 +121,22 @@ public final class SocketMarks implements MeterBinder {
         }
     }
 
-    public void review(long nowNanos) {
+    /** From now on it reviews itself, for as long as it {@linkplain #isWatching is watching}. */
+    public void reviewOn(Timers timers) {
+        onWatched = () -> {
+            if (isWatching() && !isReviewDue) {
+                isReviewDue = true;
+                timers.after(timers.untilRoundNanos(REVIEW_NANOS), () -> {
+                    isReviewDue = false;
+                    review(timers.nanoTime());
+                    onWatched.run();
+                });
+            }
+        };
+        onWatched.run();
+    }
+
+    void review(long nowNanos) {
         if (isLeased(nowNanos)) {
             for (int looks = Math.min(watched.size(), LOOKS_PER_REVIEW_MAX); looks > 0 && !watched.isEmpty(); looks--) {
                 Mark next = watched.first();
@@ -191,6 +209,7 @@ public final class SocketMarks implements MeterBinder {
                 return;
             }
             if (watched.add(this)) {
+                onWatched.run();
                 markable = false;
                 keptUntilNanos = nowNanos;
                 barredUntilNanos = nowNanos;

@@ -373,7 +373,7 @@ final class Agent {
 
     private void startMarks(SocketMarks present) {
         present.bindTo(statusServer.metrics());
-        timers.every(SocketMarks.REVIEW_NANOS, () -> present.review(timers.nanoTime()));
+        present.reviewOn(timers);
     }
 
     /** Nothing says whose a task's temporary file is, so in a trial all of them are left alone. */

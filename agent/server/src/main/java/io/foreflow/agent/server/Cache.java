@@ -48,6 +48,11 @@ public interface Cache {
         return Optional.empty();
     }
 
+    /** False only if all of the host's disks are known to be flash. */
+    default boolean mayAnyDiskSeek() {
+        return true;
+    }
+
     /** False only if {@link #tablesOn} is known to give no disk. */
     default boolean mayHaveTablesToSchedule() {
         return true;

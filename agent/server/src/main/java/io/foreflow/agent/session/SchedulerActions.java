@@ -129,6 +129,11 @@ final class SchedulerActions implements HostScheduler.Actions, SharedDisks {
     }
 
     @Override
+    public boolean mayAnyDiskSeek() {
+        return cache.mayAnyDiskSeek();
+    }
+
+    @Override
     public void writeOut(MapOutput output) {
         if (session.isActive()) {
             cache.write(rangeOf(new Block(output, 0, output.partitions())));

@@ -168,6 +168,11 @@ public final class Session {
         return counts;
     }
 
+    /** Whether the scheduler follows any fetch, or has just done so. */
+    public boolean isFollowingFetches() {
+        return !busy.isEmpty();
+    }
+
     public int heldRequests() {
         return busy.stream().mapToInt(connection -> connection.held.size()).sum();
     }

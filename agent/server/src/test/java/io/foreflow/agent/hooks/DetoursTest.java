@@ -60,7 +60,7 @@ class DetoursTest implements Detours.Sockets {
                         new Topology.Host("h1", NEIGHBOUR, 0),
                         new Topology.Host("h2", IN_RACK_1, 1),
                         new Topology.Host("h3", IN_RACK_2, 2))));
-        timers.every(SocketMarks.REVIEW_NANOS, () -> marks.review(timers.nanoTime()));
+        marks.reviewOn(timers);
     }
 
     @Test

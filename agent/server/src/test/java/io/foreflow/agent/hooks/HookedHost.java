@@ -76,7 +76,7 @@ final class HookedHost {
         Tables tables = Tables.ofThisHost(session, timers, new Pages(), true, new SimpleMeterRegistry());
         hooks = new Hooks(session, timers, paths, tables, HEAP_BYTES, () -> coreWaitNanos);
         session.start(hooks::tick);
-        timers.every(SocketMarks.REVIEW_NANOS, () -> marks.review(timers.nanoTime()));
+        marks.reviewOn(timers);
     }
 
     /** A shuffle service's hook that has nothing to replay. */

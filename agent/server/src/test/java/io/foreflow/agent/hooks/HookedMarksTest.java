@@ -62,6 +62,34 @@ class HookedMarksTest {
     }
 
     @Test
+    void aRestingHookGetsALeaseBeforeItsFirstMarkAndKeepsIt() {
+        host.answers.put("wouldHoldNothing", true);
+        host.answers.put("expectsTransfers", false);
+        assertThat(server.nextRenewal().marksMillis()).isZero();
+        host.timers.passMillis(1000);
+        server.renewals.clear();
+
+        steer(remote);
+        assertThat(server.marks).containsExactly(ITS_MARK);
+        assertThat(server.renewals).last().isEqualTo(new Server.Renewal(false, 20, 60));
+
+        server.renewals.clear();
+        host.timers.passMillis(200);
+        assertThat(server.renewals).hasSizeGreaterThanOrEqualTo(9).allMatch(renewal -> renewal.marksMillis() == 60);
+    }
+
+    @Test
+    void aQuietServerHoldsRequestsWhileCachedTransfersAreBeingSteered() {
+        host.answers.put("wouldHoldNothing", true);
+        host.answers.put("expectsTransfers", true);
+        assertThat(server.nextRenewal().hold()).isFalse();
+
+        steer(remote);
+
+        assertThat(server.nextRenewal().hold()).isTrue();
+    }
+
+    @Test
     void aPlacedFetchIsMarkedUntilTheLeaseLapses() {
         steer(remote);
         assertThat(server.marks).containsExactly(ITS_MARK);

@@ -41,6 +41,17 @@ class DiskRoundsTest {
     }
 
     @Test
+    void aSingleLookIsMadeInTheNextRoundOnly() {
+        DiskRounds rounds = new DiskRounds(Runnable::run);
+        rounds.once(looks::incrementAndGet);
+
+        rounds.beginRound();
+        assertThat(looks).hasValue(1);
+        rounds.beginRound();
+        assertThat(looks).hasValue(1);
+    }
+
+    @Test
     void disksThatHangTogetherDelayEachOtherByOneRoundAndAreNotLookedAtAgain() {
         CompletableFuture<Boolean> hang = new CompletableFuture<>();
         DiskRounds rounds = new DiskRounds(DiskThreads.poolOf("test"));

@@ -105,7 +105,12 @@ public final class BlockCache {
 
     /** Whether there is room for everything, and no load has lately found anything missing. */
     public boolean seemsAllCached() {
-        return haveLoadsBeenCached() && hasRoomToSpare();
+        return haveLoadsBeenCached() && (hasRoomToSpare() || hasRoomForUnsentOnFlash());
+    }
+
+    /** Linux may evict unsent pages before sent ones, but the few misses until a probe finds that cost flash little. */
+    private boolean hasRoomForUnsentOnFlash() {
+        return !actions.mayAnyDiskSeek() && 2 * inventory.remainingBytes() <= actions.hostMemoryBytes();
     }
 
     public boolean haveLoadsBeenCached() {

@@ -16,10 +16,16 @@ import org.junit.jupiter.api.Test;
 /** A host with a page cache, whose loads have all found their pages there. */
 class AllCachedTest {
     private long othersMemoryBytes;
+    private boolean isFlash;
     private final CacheHost host = new CacheHost() {
         @Override
         public long hostMemoryBytes() {
             return memoryBytes + othersMemoryBytes;
+        }
+
+        @Override
+        public boolean mayAnyDiskSeek() {
+            return !isFlash;
         }
     };
     private final List<MapOutput> files;
@@ -117,6 +123,32 @@ class AllCachedTest {
     void nothingPassesOnceTheShufflesMayNotFit() {
         host.memoryBytes = 300 * MB;
         assertThat(letPass(files, 0)).isFalse();
+    }
+
+    @Test
+    void onFlashOnlyWhatIsUnsentHasToFit() {
+        host.memoryBytes = 300 * MB;
+        isFlash = true;
+        assertThat(host.scheduler.hasNothingToGain()).isFalse();
+
+        files.forEach(file -> host.scheduler.passed(new Block(file, 0, 50), 5_000_000, host.nowNanos));
+        assertThat(host.scheduler.hasNothingToGain()).isTrue();
+
+        isFlash = false;
+        assertThat(host.scheduler.hasNothingToGain()).isFalse();
+    }
+
+    @Test
+    void requestsAreHeldAgainWhileAnyBlockIsTooLongToBeTakenForCached() {
+        host.memoryBytes = 1000 * MB;
+        assertThat(host.scheduler.wouldHoldNothing()).isTrue();
+
+        MapOutput skewed = host.find(2, 1, 2, CacheProbe.BLOCK_MAX_BYTES + 1).get(0);
+        assertThat(host.scheduler.hasNothingToGain()).isTrue();
+        assertThat(host.scheduler.wouldHoldNothing()).isFalse();
+
+        host.scheduler.outputRemoved(skewed, host.nowNanos);
+        assertThat(host.scheduler.wouldHoldNothing()).isTrue();
     }
 
     @Test

@@ -83,10 +83,13 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public boolean mayAnyDiskSeek() {
+        return monitor.mayAnySeek();
+    }
+
+    @Override
     public boolean mayHaveTablesToSchedule() {
-        return monitor.health().stream()
-                        .anyMatch(disk -> disk.seeks() || disk.device().isEmpty())
-                || monitor.healthOfTables().isEmpty();
+        return monitor.mayAnySeek() || !monitor.knowsTables();
     }
 
     @Override
