@@ -10,8 +10,8 @@ import java.util.concurrent.Executor;
 
 /** Reads one disk's counters, and probes it when its {@link DiskJudge} asks. The event loop owns it. */
 final class PhysicalDisk {
-    /** An idle disk is asked whether it is offline only at one of so many looks. */
-    private static final int IDLE_LOOKS = 4;
+    /** After so many looks that found it idle, a disk is looked at only every other time. */
+    private static final int IDLE_LOOKS = 20;
 
     final DiskCounters counters;
     private final long seekBytes;
@@ -29,7 +29,7 @@ final class PhysicalDisk {
     private boolean isCounted;
     private boolean isGone;
     private boolean isProbing;
-    private long looks;
+    private long idleLooks;
 
     PhysicalDisk(DiskCounters counters, long seekBytes, Timers timers, Executor threads) {
         this.counters = counters;
@@ -42,10 +42,13 @@ final class PhysicalDisk {
     }
 
     void look() {
+        if (idleLooks >= IDLE_LOOKS && idleLooks % 2 == 0) {
+            idleLooks++;
+            return;
+        }
         Optional<DeviceCounts> totals = counters.read();
+        isGone = totals.isEmpty() || counters.isOffline();
         DeviceCounts now = totals.orElse(progress);
-        boolean isIdle = !isGone && now.inFlight() == 0 && !now.since(progress).showsProgress();
-        isGone = totals.isEmpty() || ((looks++ % IDLE_LOOKS == 0 || !isIdle) && counters.isOffline());
         if (now.bytes() < progress.bytes()) {
             // Another disk has taken its name.
             progress = now;
@@ -55,7 +58,9 @@ final class PhysicalDisk {
         boolean hasProgressed = now.since(progress).showsProgress();
         finished = now.since(hasProgressed ? progress : now);
         progress = hasProgressed ? now : progress;
-        isCounted |= hasProgressed || now.inFlight() > 0;
+        boolean hasWork = hasProgressed || now.inFlight() > 0;
+        isCounted |= hasWork;
+        idleLooks = hasWork ? 0 : idleLooks + 1;
     }
 
     /** Probes one of the files in these directories, if that is due, and tells the cost what it finds. */

@@ -76,6 +76,41 @@ class DiskMonitorTest {
     }
 
     @Test
+    void idleDiskIsLookedAtHalfAsOftenAndIsStillNamedTenSecondsAfterItHangs() {
+        sdb.queue = 0;
+        pass(10);
+        sdb.looks = 0;
+        pass(10);
+        assertThat(sdb.looks).isEqualTo(20);
+
+        sdb.queue = 1;
+        sdb.requestMillis = Double.POSITIVE_INFINITY;
+        pass(10);
+        assertThat(monitor.health().get(1).state()).isEqualTo(DiskState.HUNG);
+    }
+
+    @Test
+    void hostIsTakenForFlashOnlyWhileAllOfItsDisksAreKnownAndNoneSeeks() {
+        FakeDisk flash = new FakeDisk("nvme0n1");
+        flash.rotates = false;
+        flash.queue = 0;
+        DiskMonitor other =
+                new DiskMonitor(List.of(FIRST, SECOND), List.of(), DiskCost.USUAL_SEEK_BYTES, timers, Runnable::run);
+        Map<Path, List<FakeDisk>> found = new HashMap<>(Map.of(FIRST, List.of(flash)));
+        other.start(directory -> found.getOrDefault(directory, List.of()));
+        pass(6);
+        assertThat(other.mayAnySeek()).as("with an unknown disk").isTrue();
+
+        found.put(SECOND, List.of(flash));
+        pass(6);
+        assertThat(other.mayAnySeek()).isFalse();
+
+        found.put(SECOND, List.of(sdb));
+        pass(6);
+        assertThat(other.mayAnySeek()).isTrue();
+    }
+
+    @Test
     void flashMakesNoSpinningDiskLookSlow() {
         sda.requestMillis = 0.1;
         pass(60);

@@ -16,6 +16,7 @@ public final class FakeDisk implements DiskCounters {
     boolean rotates = true;
     boolean isGone;
     public int requestBytes = 1 << 16;
+    int looks;
     long cachedWrites;
     double reads;
     double bytes;
@@ -48,6 +49,7 @@ public final class FakeDisk implements DiskCounters {
 
     @Override
     public Optional<DeviceCounts> read() {
+        looks++;
         return Optional.of(new DeviceCounts(
                         (long) reads,
                         (long) bytes,
