@@ -78,6 +78,8 @@ public final class Libc {
 
     public static native long recvmsg(int descriptor, Pointer header, int flags);
 
+    static native int statfs(String path, long[] counts);
+
     static native int socket(int domain, int type, int protocol);
 
     static native long send(int socket, ByteBuffer from, long bytes, int flags);

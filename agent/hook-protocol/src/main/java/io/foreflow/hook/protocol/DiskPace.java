@@ -23,25 +23,28 @@ public final class DiskPace {
     /** Until a new file would be written. 0 for flash, whose queue is over before any advice could be read. */
     final int waitMillis;
 
-    /** The part of its file system's inodes that is in use. A hook cannot count them. */
-    public final double inodes;
+    /** Of its file system. A hook cannot count them. */
+    public final long freeInodes;
+
+    /** 0 if they have no limit, or have not been counted. */
+    public final long totalInodes;
 
     public DiskPace(double speed, int waitMillis) {
-        this(speed, waitMillis, 0);
+        this(speed, waitMillis, 0, 0);
     }
 
-    DiskPace(double speed, int waitMillis, double inodes) {
+    DiskPace(double speed, int waitMillis, long freeInodes, long totalInodes) {
         if (!(speed >= 0 && speed <= 1) || waitMillis < 0) {
             throw new IllegalArgumentException("a speed of " + speed + " and a wait of " + waitMillis + " ms");
         }
         this.speed = speed;
         this.waitMillis = waitMillis;
-        this.inodes = inodes;
+        this.freeInodes = freeInodes;
+        this.totalInodes = totalInodes;
     }
 
-    /** It rounds, so that the advice does not change with each file. */
-    public DiskPace withInodes(double part) {
-        return new DiskPace(speed, waitMillis, Math.rint(1000 * part) / 1000);
+    public DiskPace withInodes(long free, long total) {
+        return new DiskPace(speed, waitMillis, free, total);
     }
 
     /** Each disk's share of the new files, from 0 to 1, if these are all that the files can go to. */

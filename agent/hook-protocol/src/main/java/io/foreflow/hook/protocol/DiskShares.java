@@ -58,7 +58,8 @@ public final class DiskShares {
                 out.writeUTF(directory.getKey());
                 out.writeDouble(directory.getValue().speed);
                 out.writeInt(directory.getValue().waitMillis);
-                out.writeDouble(directory.getValue().inodes);
+                out.writeLong(directory.getValue().freeInodes);
+                out.writeLong(directory.getValue().totalInodes);
             }
             out.writeBoolean(areBlocksSteered);
         } catch (IOException e) {
@@ -77,7 +78,7 @@ public final class DiskShares {
         }
         Map<String, DiskPace> byDirectory = new LinkedHashMap<>();
         for (int left = in.readInt(); left > 0; left--) {
-            byDirectory.put(in.readUTF(), new DiskPace(in.readDouble(), in.readInt(), in.readDouble()));
+            byDirectory.put(in.readUTF(), new DiskPace(in.readDouble(), in.readInt(), in.readLong(), in.readLong()));
         }
         return new DiskShares(byDirectory, in.readBoolean());
     }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The choice of a directory for one new file. It moves as few files as will give each directory its share, and picks by chance,
@@ -21,11 +22,14 @@ public final class DiskChoice {
     private final int drawn;
     private final long fileBytes;
     private final FreeSpace space;
-    private final double inodesMax;
+    private final double margin;
     private final DiskPace[] paces;
 
     /** The drawn directory, and those to which the file could still go. Only these are compared. */
     private final List<Integer> alternatives = new ArrayList<>();
+
+    /** Worked out only once a file is about to move. */
+    private @Nullable FreeSpace inodes;
 
     DiskChoice(
             DiskShares advice,
@@ -42,20 +46,12 @@ public final class DiskChoice {
         paces = new DiskPace[candidates.count()];
         Arrays.setAll(paces, i -> advice.paceOf(candidates.path(i)));
         this.fileBytes = fileBytes;
-        space = new FreeSpace(candidates, i -> speedOf(i) == 0, margin);
-        // Small files use inodes up first, so those have the same margin.
-        inodesMax = margin
-                + Arrays.stream(paces)
-                        .filter(pace -> pace != DiskPace.UNKNOWN && pace.speed > 0)
-                        .mapToDouble(pace -> pace.inodes)
-                        .filter(part -> part < 1 - FreeSpace.FREE_PART_MIN)
-                        .average()
-                        .orElse(0);
+        space = FreeSpace.inBytes(candidates, i -> speedOf(i) == 0, margin);
+        this.margin = margin;
         alternatives.add(drawn);
         for (int i = 0; i < paces.length && paces[drawn] != DiskPace.UNKNOWN && space.canGive(drawn); i++) {
             boolean works = paces[i] != DiskPace.UNKNOWN && speedOf(i) > DiskPace.HUNG.speed;
-            boolean mayHaveRoom = space.canTake(i, fileBytes) && paces[i].inodes <= inodesMax;
-            if (i != drawn && works && mayHaveRoom && !trials.hasJustRefused(candidates.path(i))) {
+            if (i != drawn && works && space.canTake(i, fileBytes) && !trials.hasJustRefused(candidates.path(i))) {
                 alternatives.add(i);
             }
         }
@@ -96,8 +92,16 @@ public final class DiskChoice {
     /** Whether it has just been shown to, and has inodes to lend. A hung or dead one is not tried. */
     public boolean takesFiles(int directory) {
         return speedOf(directory) > DiskPace.HUNG.speed
-                && paces[directory].inodes <= inodesMax
+                && hasInodesToLend(directory)
                 && trials.takesFiles(candidates.path(directory));
+    }
+
+    private boolean hasInodesToLend(int directory) {
+        if (inodes == null) {
+            inodes = FreeSpace.inInodes(paces, margin);
+            inodes.leaveOutFuller(i -> speedOf(i) < 1 || trials.hasJustRefused(candidates.path(i)));
+        }
+        return paces[directory] == DiskPace.UNKNOWN || inodes.hasEnoughLeft(directory);
     }
 
     /** Whether the file leaves it within the margin of the disks that take files. It tries the fuller ones that are sound. */

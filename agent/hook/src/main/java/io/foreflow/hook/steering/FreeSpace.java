@@ -1,5 +1,6 @@
 package io.foreflow.hook.steering;
 
+import io.foreflow.hook.protocol.DiskPace;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -13,6 +14,8 @@ final class FreeSpace {
     /** Of a disk that takes others' files. A fuller one is also left out of the mean, which it would only lower. */
     static final double FREE_PART_MIN = 0.12;
 
+    private static final double COUNTLESS = 1e15;
+
     private final double margin;
     private final double[] free;
     private final double[] total;
@@ -21,22 +24,44 @@ final class FreeSpace {
     private double meanFree;
     private double meanPart;
 
-    /** @param margin as a part of a disk */
-    FreeSpace(Candidates candidates, IntPredicate isDead, double margin) {
+    private FreeSpace(double[] free, double[] total, double margin) {
         this.margin = margin;
-        free = new double[candidates.count()];
-        total = new double[candidates.count()];
-        for (int i = 0; i < free.length; i++) {
-            if (!isDead.test(i)) {
-                free[i] = (double) candidates.freeBytes(i);
-                total[i] = (double) candidates.totalBytes(i);
-                smallest = total[i] > 0 ? Math.min(smallest, total[i]) : smallest;
-            }
+        this.free = free;
+        this.total = total;
+        for (double size : total) {
+            smallest = size > 0 ? Math.min(smallest, size) : smallest;
         }
         counted = IntStream.range(0, free.length)
                 .filter(i -> free[i] > FREE_PART_MIN * smallest)
                 .toArray();
         leaveOutFuller(i -> false);
+    }
+
+    /** @param margin as a part of a disk */
+    static FreeSpace inBytes(Candidates candidates, IntPredicate isDead, double margin) {
+        double[] free = new double[candidates.count()];
+        double[] total = new double[candidates.count()];
+        for (int i = 0; i < free.length; i++) {
+            if (!isDead.test(i)) {
+                free[i] = (double) candidates.freeBytes(i);
+                total[i] = (double) candidates.totalBytes(i);
+            }
+        }
+        return new FreeSpace(free, total, margin);
+    }
+
+    /** Small files use inodes up first, so those have the same margin. */
+    static FreeSpace inInodes(DiskPace[] paces, double margin) {
+        double[] free = new double[paces.length];
+        double[] total = new double[paces.length];
+        for (int i = 0; i < free.length; i++) {
+            if (paces[i] != DiskPace.UNKNOWN && paces[i].speed > 0) {
+                boolean hasLimit = paces[i].totalInodes > 0;
+                free[i] = hasLimit ? (double) paces[i].freeInodes : COUNTLESS;
+                total[i] = hasLimit ? (double) paces[i].totalInodes : COUNTLESS;
+            }
+        }
+        return new FreeSpace(free, total, margin);
     }
 
     /** A disk that takes no files limits no job, so it must not lower a mean. It asks only about those that would. */
@@ -46,17 +71,24 @@ final class FreeSpace {
     }
 
     private double mean(IntToDoubleFunction bytes, IntToDoubleFunction per, IntPredicate takesNoFiles) {
-        int[] disks = counted;
-        while (true) {
-            double mean = IntStream.of(disks).mapToDouble(bytes).sum()
-                    / IntStream.of(disks).mapToDouble(per).sum();
-            int[] kept = IntStream.of(disks)
-                    .filter(i -> bytes.applyAsDouble(i) / per.applyAsDouble(i) >= mean || !takesNoFiles.test(i))
-                    .toArray();
-            if (kept.length == disks.length) {
+        int[] disks = counted.clone();
+        for (int count = disks.length, kept = 0; ; count = kept, kept = 0) {
+            double allBytes = 0;
+            double allPer = 0;
+            for (int i = 0; i < count; i++) {
+                allBytes += bytes.applyAsDouble(disks[i]);
+                allPer += per.applyAsDouble(disks[i]);
+            }
+            double mean = allBytes / allPer;
+            for (int i = 0; i < count; i++) {
+                int disk = disks[i];
+                if (bytes.applyAsDouble(disk) / per.applyAsDouble(disk) >= mean || !takesNoFiles.test(disk)) {
+                    disks[kept++] = disk;
+                }
+            }
+            if (kept == count) {
                 return mean;
             }
-            disks = kept;
         }
     }
 
@@ -69,8 +101,17 @@ final class FreeSpace {
     boolean canTake(int directory, long fileBytes) {
         double left = free[directory] - (double) Math.max(0, fileBytes);
         return left > FREE_PART_MIN * total[directory]
-                && usable(left) >= meanFree - margin * smallest
+                && isNearMean(left)
                 && left / total[directory] >= meanPart - margin;
+    }
+
+    /** For inodes, whose part limits nothing. */
+    boolean hasEnoughLeft(int directory) {
+        return isNearMean(free[directory]);
+    }
+
+    private boolean isNearMean(double left) {
+        return usable(left) >= meanFree - margin * smallest;
     }
 
     /** The framework fills all disks alike, so it can use no more of a large one than the smallest holds. */

@@ -71,9 +71,31 @@ class DiskChoiceTest {
     @Test
     void diskWhoseInodesArePastTheMarginTakesNoFiles() {
         ModelDisks disks = percentFree(99, 99, 99)
-                .advise(0, AVOIDED.withInodes(0.30))
-                .advise(1, DiskPace.PROMPT.withInodes(0.33))
-                .advise(2, DiskPace.PROMPT.withInodes(0.30));
+                .advise(0, AVOIDED.withInodes(700, 1000))
+                .advise(1, DiskPace.PROMPT.withInodes(670, 1000))
+                .advise(2, DiskPace.PROMPT.withInodes(700, 1000));
+
+        assertThat(parts(disks)).containsExactly(new double[] {0, 1 / 3.0, 2 / 3.0}, within(0.001));
+    }
+
+    /** It has more free than the others have at all, though most of its own are in use. */
+    @Test
+    void diskWithManyTimesTheOthersInodesBorrowsOnlyTheMarginOfTheirs() {
+        ModelDisks disks = percentFree(99, 99, 99)
+                .advise(0, AVOIDED.withInodes(3200, 16_000))
+                .advise(1, DiskPace.PROMPT.withInodes(960, 1000))
+                .advise(2, DiskPace.PROMPT.withInodes(960, 1000));
+        assertThat(parts(disks)[0]).isCloseTo(1 / 3.0, within(0.001));
+
+        disks.advise(1, DiskPace.PROMPT.withInodes(980, 1000)).advise(2, DiskPace.PROMPT.withInodes(980, 1000));
+        assertThat(parts(disks)[0]).isZero();
+    }
+
+    @Test
+    void diskWithNoLimitOnInodesTakesFilesBesideOneThatHasFew() {
+        ModelDisks disks = percentFree(99, 99, 99)
+                .advise(0, AVOIDED.withInodes(900, 1000))
+                .advise(1, DiskPace.PROMPT.withInodes(500, 1000));
 
         assertThat(parts(disks)).containsExactly(new double[] {0, 1 / 3.0, 2 / 3.0}, within(0.001));
     }

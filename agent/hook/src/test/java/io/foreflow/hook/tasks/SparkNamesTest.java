@@ -83,9 +83,9 @@ class SparkNamesTest {
 
     @Test
     void indexesStayOnAnAvoidedDiskOnceTheOthersInodesArePastTheMargin() {
-        ModelDisks disks = disks(3).advise(0, DiskPace.AVOIDED.withInodes(0.1))
-                .advise(1, DiskPace.PROMPT.withInodes(0.2))
-                .advise(2, DiskPace.PROMPT.withInodes(0.2));
+        ModelDisks disks = disks(3).advise(0, DiskPace.AVOIDED.withInodes(900, 1000))
+                .advise(1, DiskPace.PROMPT.withInodes(800, 1000))
+                .advise(2, DiskPace.PROMPT.withInodes(800, 1000));
 
         assertThat(LongStream.range(0, 100)).allMatch(task -> idOf(task, disks) == task);
     }

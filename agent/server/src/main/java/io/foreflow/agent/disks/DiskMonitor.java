@@ -49,7 +49,7 @@ public final class DiskMonitor {
         boolean isBeingFound;
         boolean givesErrors;
         boolean isBeingCounted;
-        double inodes;
+        Inodes inodes = Inodes.UNKNOWN;
 
         Directory(Path path, MeasuredDevice device) {
             this.path = path;
@@ -180,8 +180,8 @@ public final class DiskMonitor {
                 .orElse(disk.path());
     }
 
-    /** The part of the inodes that was in use under one of the directories. Each call has them counted again, for the next. */
-    public double inodesOf(DiskHealth disk) {
+    /** The last count of the inodes under one of the directories. Each call has them counted again, for the next. */
+    public Inodes inodesOf(DiskHealth disk) {
         Directory directory = directories.stream()
                 .filter(each -> each.path.toString().equals(disk.path()))
                 .findFirst()
@@ -189,7 +189,7 @@ public final class DiskMonitor {
         if (!directory.isBeingCounted) {
             directory.isBeingCounted = true;
             threads.execute(() -> {
-                double inodes = Inodes.partUsedUnder(directory.path);
+                Inodes inodes = Inodes.under(directory.path);
                 timers.execute(() -> {
                     directory.isBeingCounted = false;
                     directory.inodes = inodes;

@@ -7,6 +7,7 @@ import io.foreflow.hook.door.AdviceWriter;
 import io.foreflow.hook.protocol.AdviceFile;
 import io.foreflow.hook.protocol.DiskPace;
 import io.foreflow.hook.protocol.DiskShares;
+import io.foreflow.linux.Inodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -86,7 +87,7 @@ public final class DiskAdviser {
             shares = new LinkedHashMap<>();
             for (int i = 0; i < found.length; i++) {
                 // Waits that change nothing would only have the file written again.
-                DiskPace pace = differ ? paces.get(i).withInodes(disks.inodesOf(all.get(i))) : DiskPace.PROMPT;
+                DiskPace pace = differ ? withInodes(paces.get(i), disks.inodesOf(all.get(i))) : DiskPace.PROMPT;
                 shares.put(all.get(i).path(), found[i]);
                 byAnyPath.putIfAbsent(disks.realPathOf(all.get(i)), pace);
                 byAnyPath.put(all.get(i).path(), pace);
@@ -139,6 +140,10 @@ public final class DiskAdviser {
 
     public Status status() {
         return new Status(steered, tasks.shares, volumes.shares);
+    }
+
+    private static DiskPace withInodes(DiskPace pace, Inodes inodes) {
+        return pace.withInodes(inodes.free(), inodes.total());
     }
 
     private void review() {
