@@ -131,9 +131,7 @@ class StrayRunAlarmsTest {
 
     @Test
     void newLeaderTakesTheNightToGoOnWhileItsSourceIsSilent() {
-        IntStream.rangeClosed(1, 5)
-                .forEach(back -> store(dated("enrich", back, 660, 840), dated("report", back, 840, 960)));
-        store(dated("enrich", 0, 660, 810).setFailed(true));
+        loseSightOfEnrichAt810();
         nowMinute = 900;
         foresight.watchAfresh();
         foresight.note(new Outage(millis(900), millis(900)));
@@ -144,9 +142,7 @@ class StrayRunAlarmsTest {
 
     @Test
     void outageThatBeginsSoonAfterAnElectionHidesNoJobThatWasLostBefore() {
-        IntStream.rangeClosed(1, 5)
-                .forEach(back -> store(dated("enrich", back, 660, 840), dated("report", back, 840, 960)));
-        store(dated("enrich", 0, 660, 810).setFailed(true));
+        loseSightOfEnrichAt810();
         nowMinute = 898;
         foresight.watchAfresh();
         foresight.note(new Outage(millis(900), millis(900)));
@@ -156,9 +152,7 @@ class StrayRunAlarmsTest {
 
     @Test
     void outageHidesNoJobThatTheSameLeaderHadLostBefore() {
-        IntStream.rangeClosed(1, 5)
-                .forEach(back -> store(dated("enrich", back, 660, 840), dated("report", back, 840, 960)));
-        store(dated("enrich", 0, 660, 810).setFailed(true));
+        loseSightOfEnrichAt810();
         foresight.note(new Outage(millis(900), millis(900)));
 
         assertThat(at(901).overrunSeconds()).isPositive();
@@ -229,6 +223,12 @@ class StrayRunAlarmsTest {
                 .forEach(each -> store(dated("export", back, 780 + each, 840))));
 
         assertThat(at(970).atRisk()).anyMatch(job -> job.overrunSeconds() > 0);
+    }
+
+    private void loseSightOfEnrichAt810() {
+        IntStream.rangeClosed(1, 5)
+                .forEach(back -> store(dated("enrich", back, 660, 840), dated("report", back, 840, 960)));
+        store(dated("enrich", 0, 660, 810).setFailed(true));
     }
 
     private static void assertNoPage(Forecast forecast) {
