@@ -43,6 +43,7 @@ final class Hook implements HookListener {
 
     private static final long RETRY_NANOS = 500_000_000;
 
+    private static final long IDLE_NANOS = 10_000_000_000L;
     private static final long ANSWER_BYTES_MAX = 1L << 40;
 
     private record Client(Calls calls, ServedConnection connection, HookedSocket socket, LongSet streams) {}
@@ -103,6 +104,7 @@ final class Hook implements HookListener {
     private final List<ServedStream> decided = new ArrayList<>();
 
     private long recentAnswers;
+    private long heardNanos;
     private volatile boolean replayed;
     /** Whether it is known to be in the host's shuffle service, and not in an executor. */
     private boolean isService;
@@ -130,6 +132,7 @@ final class Hook implements HookListener {
         this.marks = new ServerMarks(hooks.paths, orders::probe, hooks.timers::nanoTime);
         this.renewals = new Renewals(orders, hooks.paths);
         this.session = hooks.session;
+        this.heardNanos = hooks.timers.nanoTime();
         this.orders = orders;
         this.uid = uid;
         this.state = new HookState(uid, trusted);
@@ -163,6 +166,11 @@ final class Hook implements HookListener {
     /** Until it has found a server, it may. */
     boolean mayServeShuffles() {
         return !isOfHdfs;
+    }
+
+    /** Whether its server has long had no request. */
+    boolean isIdle(long nowNanos) {
+        return streams.isEmpty() && nowNanos - heardNanos >= IDLE_NANOS;
     }
 
     boolean hasDataNode() {
@@ -489,7 +497,7 @@ final class Hook implements HookListener {
     private void tellTime() {
         if (!inBatch) {
             inBatch = true;
-            session.readClock();
+            heardNanos = session.readClock();
         }
     }
 }

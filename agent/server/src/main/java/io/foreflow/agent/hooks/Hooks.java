@@ -306,7 +306,7 @@ public final class Hooks {
     void renew(Hook hook) {
         boolean isBusy = hook.takeRecentAnswers() >= BUSY_ANSWERS;
         renew(hook, isBusy);
-        if (hook.renewals.isLeased()) {
+        if (hook.renewals.isLeased() && (!hook.isIdle(timers.nanoTime()) || mayMark(hook))) {
             // Twice a tick, so that the lease outlasts a turn of the loop, or a collection, of 80 ms.
             timers.after(
                     timers.untilRoundNanos(Session.TICK_NANOS / 2),

@@ -349,6 +349,20 @@ class HooksTest {
     }
 
     @Test
+    void anIdleServersLeaseIsRenewedHalfAsOftenUntilItsNextRequest() {
+        host.timers.passMillis(11_000);
+        server.renewals.clear();
+        host.timers.passMillis(400);
+        assertThat(server.renewals).hasSize(10).allMatch(HookedHost.Server.Renewal::hold);
+
+        server.fetch(1, "app", 3);
+        host.timers.passMillis(11_000);
+        server.renewals.clear();
+        host.timers.passMillis(400);
+        assertThat(server.renewals).hasSize(20);
+    }
+
+    @Test
     void aHookThatComesDuringARestKeepsItsLease() {
         server.agent.closed("it has ended");
         host.timers.passMillis(1010);
