@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.cli.Programs;
+import io.foreflow.hook.protocol.AdviceFile;
 import io.foreflow.hook.protocol.TaskHooks;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -273,22 +275,39 @@ class SparkTwinsIT {
         files.awaitNone(ANY);
     }
 
-    @Tag("long")
-    @Test
-    void amongEqualDisksASpillDoesNotFollowItsOutput() throws Exception {
-        start(Spark.FOUR);
+    @ParameterizedTest
+    @MethodSource(BOTH)
+    void onlyALoneSpillFollowsItsOutputAndOnlyUnderLiveAdvice(Spark spark) throws Exception {
+        start(spark);
         adviser.avoid();
         Application steered = cluster.submit("diskStore.subDirectories=1");
         steered.digest(small);
         files.take(ANY);
 
-        int together = 0;
-        for (int round = 0; round < 20; round++) {
-            steered.digest(job("serialized", 1, 50));
-            together += files.take(TEMPORARY).equals(files.take(DATA)) ? 1 : 0;
-        }
+        assertThat(countSpillsThatFollow(steered, 50))
+                .as("by chance it would be 7")
+                .isGreaterThanOrEqualTo(23);
+        assertThat(countSpillsThatFollow(steered, 150))
+                .as("by chance 13 would have one of two there")
+                .isLessThan(28);
+        adviser.die();
+        Thread.sleep(AdviceFile.LEASE_MILLIS);
+        assertThat(countSpillsThatFollow(steered, 50)).isLessThan(23);
+    }
 
-        assertThat(together).as("by chance it would be 5").isLessThan(15);
+    /** Of 30 maps, those that put a spill on their output's disk. */
+    private int countSpillsThatFollow(Application application, int records) throws Exception {
+        int together = 0;
+        for (int round = 0; round < 30; round++) {
+            application.digest(job("serialized", 1, records));
+            List<Integer> spills = files.take(TEMPORARY);
+            List<Integer> outputs = files.take(DATA);
+            together +=
+                    IntStream.range(0, spills.size()).anyMatch(disk -> spills.get(disk) > 0 && outputs.get(disk) > 0)
+                            ? 1
+                            : 0;
+        }
+        return together;
     }
 
     @Test

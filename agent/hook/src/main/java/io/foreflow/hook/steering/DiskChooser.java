@@ -44,6 +44,11 @@ public final class DiskChooser {
         return latest != null && !latest.isEmpty();
     }
 
+    /** Whether a live agent finds that the disks differ. */
+    public boolean isInForce() {
+        return advice.current() != null;
+    }
+
     /** False if none of these is among the agent's directories. */
     public boolean knowsAny(Candidates candidates) {
         DiskShares latest = advice.latest();

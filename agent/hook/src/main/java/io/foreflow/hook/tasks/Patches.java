@@ -130,6 +130,32 @@ final class Patches {
         }
     }
 
+    /** In an executor, where the writer of serialized records is about to name a spill. */
+    static final class SortedSpill extends Patch {
+        SortedSpill() {
+            super("org/apache/spark/shuffle/sort/ShuffleExternalSorter", SPARK, SparkFiles.class);
+        }
+
+        @Override
+        @Nullable
+        MethodVisitor change(String method, String type, MethodVisitor code) {
+            if (!method.equals("writeSortedFile") || !type.equals("(Z)V")) {
+                return null;
+            }
+            return new MethodVisitor(ASM9, code) {
+                @Override
+                public void visitMethodInsn(int opcode, String of, String name, String called, boolean isInterface) {
+                    if (name.equals("createTempShuffleBlock")) {
+                        mv.visitVarInsn(ALOAD, 0);
+                        mv.visitVarInsn(ILOAD, 1);
+                        call(mv, "spills", "(" + OBJECT + "Z)V");
+                    }
+                    super.visitMethodInsn(opcode, of, name, called, isInterface);
+                }
+            };
+        }
+    }
+
     /** In an executor, where a map output's index or its checksums are opened for writing. */
     static final class IndexOpening extends Patch {
         IndexOpening() {

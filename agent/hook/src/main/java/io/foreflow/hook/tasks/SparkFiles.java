@@ -1,8 +1,10 @@
 package io.foreflow.hook.tasks;
 
+import io.foreflow.hook.PrivateFields;
 import io.foreflow.hook.steering.DiskChoice;
 import io.foreflow.hook.steering.DiskChooser;
 import java.io.File;
+import java.util.Collection;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * steering may be what made that one fail.
  */
 public final class SparkFiles {
+    /** The directory of the output that this thread has begun, and that of its next temporary file if it must be the same. */
+    private static final ThreadLocal<@Nullable Integer> OUTPUT = new ThreadLocal<>();
+
+    private static final ThreadLocal<@Nullable Integer> NEXT_SPILL = new ThreadLocal<>();
+
     private static volatile @Nullable Executor latest;
 
     private SparkFiles() {}
@@ -19,6 +26,7 @@ public final class SparkFiles {
     /** A map output's id is only a name, which reducers learn from the driver. */
     public static long mapId(long taskId, Object dependency) {
         try {
+            OUTPUT.remove();
             DiskChooser chooser = TaskHook.chooser();
             if (chooser == null) {
                 return taskId;
@@ -30,16 +38,34 @@ public final class SparkFiles {
             SparkNames names = executor.names;
             int shuffle = executor.shuffleOf(dependency);
             DiskChoice choice = chooser.consider(executor.directories, names.directoryOfData(shuffle, taskId), 0);
-            return choice == null ? taskId : names.mapId(shuffle, taskId, choice);
+            long id = choice == null ? taskId : names.mapId(shuffle, taskId, choice);
+            OUTPUT.set(names.directoryOfData(shuffle, id));
+            return id;
         } catch (Throwable e) {
             TaskHook.explain(e);
             return taskId;
         }
     }
 
+    /**
+     * A map's last spill, if it is the only one, becomes its output. In the output's directory Spark renames it, and from any other it
+     * copies it. So that takes no disk more space than any other choice.
+     */
+    public static void spills(Object sorter, boolean isLast) {
+        try {
+            if (isLast && ((Collection<?>) PrivateFields.read(sorter, "spills")).isEmpty()) {
+                NEXT_SPILL.set(OUTPUT.get());
+            }
+        } catch (Throwable e) {
+            TaskHook.explain(e);
+        }
+    }
+
     /** Names a spill, a piece of an output or a fetch to disk. */
     public static UUID tempId(UUID drawn, boolean isShuffle) {
         try {
+            Integer output = NEXT_SPILL.get();
+            NEXT_SPILL.remove();
             DiskChooser chooser = TaskHook.chooser();
             if (chooser == null) {
                 return drawn;
@@ -49,7 +75,9 @@ public final class SparkFiles {
                 return drawn;
             }
             String prefix = isShuffle ? "temp_shuffle_" : "temp_local_";
-            int directory = chooser.choose(executor.directories, executor.names.directoryOf(prefix + drawn), 0);
+            int directory = output != null && chooser.isInForce()
+                    ? output
+                    : chooser.choose(executor.directories, executor.names.directoryOf(prefix + drawn), 0);
             return executor.names.tempId(prefix, drawn, directory);
         } catch (Throwable e) {
             TaskHook.explain(e);

@@ -41,7 +41,12 @@ public final class TaskHook {
         String main = mainClass();
         Patch[] patches = main.startsWith("org.apache.hadoop.") || main.startsWith("org.apache.tez.")
                 ? new Patch[] {new Patches.LocalDirectory()}
-                : new Patch[] {new Patches.MapOutputId(), new Patches.TempBlockId(), new Patches.IndexOpening()};
+                : new Patch[] {
+                    new Patches.MapOutputId(),
+                    new Patches.TempBlockId(),
+                    new Patches.SortedSpill(),
+                    new Patches.IndexOpening()
+                };
         Transformer transformer = new Transformer(patches) {
             @Override
             void refused(String why) {
