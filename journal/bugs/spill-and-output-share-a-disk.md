@@ -6,8 +6,8 @@
 
 **Cause.** The hook put a map's first spill on its output's disk, so that a lone spill could be renamed into place. With a second spill, that disk held the first and the merged output at once.
 
-**Fix.** That rule is gone, and a task's later attempts are not steered at all.
+**Fix.** A spill follows its output only if Spark's sorter says that it is the last, and has made no other. It is then renamed, so that disk holds no more than it would anyway. A task's later attempts are not steered at all.
 
-**Cost.** A lone spill is copied to its output's disk again, as in stock Spark. For 200 MB of outputs on 12 disks, that had been measured as 386 MB written, against 205.
+**Cost.** That needs live advice, so among equal disks a lone spill is copied, as in stock Spark. At first the rule was simply deleted, which [cost a night far more than expected](../bad-nights.md#lone-spills).
 
-**Test.** `SparkTwinsIT.amongEqualDisksASpillDoesNotFollowItsOutput` and `SparkTwinsIT.laterAttemptsAreNotSteered`.
+**Test.** `SparkTwinsIT.onlyALoneSpillFollowsItsOutputAndOnlyUnderLiveAdvice` and `SparkTwinsIT.laterAttemptsAreNotSteered`.

@@ -1,0 +1,3 @@
+# Bad nights
+
+## Lone spills
