@@ -247,11 +247,14 @@ public final class Controller implements StateMachine {
             return;
         }
         Term term = held.term();
+        // Each book is whole once these joins are entered. After a failover, the last to join would otherwise wait for
+        // the first ones' reports.
+        int joiners = term.awaitingBook.size();
         term.admission.room.settle(ledger::catchUp);
-        for (PeerEvent.Joined joined = term.awaitingBook.poll(); joined != null; joined = term.awaitingBook.poll()) {
+        for (; joiners > 0; joiners--) {
+            PeerEvent.Joined joined = term.awaitingBook.remove();
             Session session = joined.session();
-            TransferTable live =
-                    session.isAgent() ? ledger.bookOf(session.host()).transfers() : new TransferTable();
+            TransferTable live = session.isAgent() ? ledger.enteredTransfersOf(session.host()) : new TransferTable();
             boolean goneBack = session.isAgent() && ledger.hasGoneBack(session.host(), joined.join());
             term.inbox.add(new PeerEvent.Resumed(session, live, goneBack));
             parts.wakeLeader().run();

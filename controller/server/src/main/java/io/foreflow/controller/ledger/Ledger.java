@@ -9,6 +9,7 @@ import io.foreflow.controller.planner.jobs.SavedLog;
 import io.foreflow.controller.raft.StateMachine.Snapshot;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.protocol.transfers.BatchWriter;
+import io.foreflow.protocol.transfers.TransferTable;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.DeclarationsChange;
 import io.foreflow.wire.Join;
@@ -57,7 +58,7 @@ public final class Ledger {
     private final LoggedReducers reducers;
     private final Positions positions = new Positions();
 
-    private final Queue<byte[]> posted = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final AtomicLong postedBytes = new AtomicLong();
 
     private final FeatureLevel level = new FeatureLevel();
@@ -85,6 +86,11 @@ public final class Ledger {
     public synchronized Book bookOf(int host) {
         catchUp();
         return books.of(host);
+    }
+
+    /** A copy, as of the entries that have been entered. */
+    public synchronized TransferTable enteredTransfersOf(int host) {
+        return books.of(host).transfers();
     }
 
     /** How many transfers a host has. It never waits. */
@@ -171,7 +177,10 @@ public final class Ledger {
     }
 
     public void post(byte[] entry) {
-        posted.add(entry);
+        posted.add(() -> {
+            enter(entry);
+            postedBytes.addAndGet(-entry.length);
+        });
         if (postedBytes.addAndGet(entry.length) > POSTED_MAX_BYTES) {
             catchUp();
         }
@@ -180,8 +189,8 @@ public final class Ledger {
     /** Enters every entry that was posted before this call. An unreadable one throws, now and on every later call. */
     public synchronized void catchUp() {
         for (int left = posted.size(); left > 0; left--) {
-            enter(posted.element());
-            postedBytes.addAndGet(-posted.remove().length);
+            posted.element().run();
+            posted.remove();
         }
     }
 
@@ -217,9 +226,23 @@ public final class Ledger {
         }
     }
 
+    /**
+     * As of the entries that have been posted. It never waits, since every commit would wait with it: the state is copied in its
+     * turn, by whoever enters those entries.
+     */
+    public Snapshot snapshot() {
+        CompletableFuture<Snapshot> frozen = new CompletableFuture<>();
+        posted.add(() -> frozen.complete(freeze()));
+        return out -> {
+            if (!frozen.isDone()) {
+                catchUp();
+            }
+            frozen.join().writeTo(out);
+        };
+    }
+
     /** Copies no transfer: the books share their pages with the snapshot. */
-    public synchronized Snapshot snapshot() {
-        catchUp();
+    private Snapshot freeze() {
         Map<Integer, Book> frozenBooks = books.snapshot();
         List<Supplier<StoredReducers>> frozenReducers = reducers.snapshot();
         CompletableFuture<SavedLog> frozenRuns = runs.snapshot();

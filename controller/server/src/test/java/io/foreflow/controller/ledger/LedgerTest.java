@@ -101,6 +101,19 @@ class LedgerTest {
         assertThat(ledger.size()).isEqualTo(2);
     }
 
+    /** The log's thread asks, and commits nothing meanwhile. */
+    @Test
+    void askingForASnapshotDoesNotWaitForPostedEntriesToBeEntered() throws IOException {
+        apply(change(1).setJoined(true), announce(1, 0, 100));
+
+        StateMachine.Snapshot snapshot = ledger.snapshot();
+
+        assertThat(ledger.size()).isZero();
+        Ledger restored = new Ledger(History.NONE);
+        restored.restore(new ByteArrayInputStream(bytesOf(snapshot)));
+        assertThat(restored.size()).isEqualTo(100);
+    }
+
     @Test
     void aSnapshotHoldsTheMomentThatItWasTaken() throws IOException {
         apply(change(1).setJoined(true), announce(1, 0, 100), end(1, 99L));
