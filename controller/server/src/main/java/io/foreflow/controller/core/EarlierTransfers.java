@@ -4,10 +4,13 @@ import io.foreflow.common.plan.EncodedEndings;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.paths.Sampling;
 import io.foreflow.protocol.transfers.TransferTable;
+import io.foreflow.wire.Report;
 import io.foreflow.wire.StoredReducers;
 import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -20,8 +23,23 @@ import org.jspecify.annotations.Nullable;
 final class EarlierTransfers {
     private static final int PIECE_ROWS = 4096;
 
-    /** @param weight how many transfers each of these stands for */
-    private record Sample(TransferTable live, int weight) {}
+    /** Some seconds of a busy host's. */
+    private static final int UNREAD_REPORTS_MAX = 64;
+
+    /**
+     * @param weight how many transfers each of these stands for
+     * @param unread later reports, which may bind or end them
+     */
+    private record Sample(TransferTable live, int weight, List<Report> unread) {
+        TransferTable upToDate() {
+            for (Report report : unread) {
+                live.bind(report.getDestinations());
+                report.getEndingsList().forEach(endings -> live.remove(new EncodedEndings(endings)));
+            }
+            unread.clear();
+            return live;
+        }
+    }
 
     private final Map<Session, Sample> waiting = new LinkedHashMap<>();
 
@@ -51,7 +69,7 @@ final class EarlierTransfers {
             live.retainPages(sequence -> Sampling.isPicked(session.host(), sequence, oneIn));
         }
         if (live.size() > 0) {
-            waiting.put(session, new Sample(live, oneIn));
+            waiting.put(session, new Sample(live, oneIn, new ArrayList<>()));
         }
     }
 
@@ -59,13 +77,14 @@ final class EarlierTransfers {
         waiting.remove(session);
     }
 
-    /** Those that wait may be bound or end meanwhile. */
+    /** Those that wait may be bound or end meanwhile. That is left for spare time too, since leases wait for all else. */
     void absorb(PeerEvent.Reported report) {
         Sample sample = waiting.isEmpty() ? null : waiting.get(report.session());
         if (sample != null) {
-            TransferTable live = sample.live();
-            live.bind(report.report().getDestinations());
-            report.report().getEndingsList().forEach(endings -> live.remove(new EncodedEndings(endings)));
+            sample.unread().add(report.report());
+            if (sample.unread().size() >= UNREAD_REPORTS_MAX) {
+                sample.upToDate();
+            }
         }
     }
 
@@ -82,7 +101,7 @@ final class EarlierTransfers {
             }
         }
         Map.Entry<Session, Sample> first = waiting.entrySet().iterator().next();
-        TransferTable live = first.getValue().live();
+        TransferTable live = first.getValue().upToDate();
         for (Transfers batch : live.oldest(PIECE_ROWS)) {
             planner.announcedEarlier(
                     first.getKey().host(), batch, first.getValue().weight(), nowNanos);

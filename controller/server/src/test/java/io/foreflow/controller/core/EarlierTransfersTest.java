@@ -12,19 +12,13 @@ class EarlierTransfersTest {
     private static final int BATCH_ROWS = 1000;
 
     private final Rig rig = new Rig(this::slowPlanner, LIVE);
+    private final Rig.Agent busy = rig.start(0);
     private int toldRows;
 
     @Test
     void aSecondsWorthOfOneHostsTransfersCostsNoHostItsLease() {
-        Rig.Agent busy = rig.start(0);
         Rig.Agent idle = rig.start(1);
-        rig.pass(200);
-        for (int first = 0; first < LIVE; first += BATCH_ROWS) {
-            busy.announce(first, BATCH_ROWS);
-            rig.pass(5);
-        }
-        rig.controller.stopLeading();
-        rig.pass(2);
+        announceAllAndStopLeading();
         int lapses = busy.lapses + idle.lapses;
 
         rig.controller.startLeading(2);
@@ -33,6 +27,30 @@ class EarlierTransfersTest {
         assertThat(toldRows).isEqualTo(LIVE);
         assertThat(busy.lapses + idle.lapses).isEqualTo(lapses);
         assertThat(busy.isPlacing()).isTrue();
+    }
+
+    @Test
+    void transfersThatEndBeforeTheirTurnAreNotToldToThePlanner() {
+        announceAllAndStopLeading();
+        rig.controller.startLeading(2);
+        while (toldRows == 0) {
+            rig.pass(1);
+        }
+
+        busy.receiver.ended(Fixtures.completed(LIVE - 2L, LIVE - 1L));
+        rig.pass(400);
+
+        assertThat(toldRows).isEqualTo(LIVE - 2);
+    }
+
+    private void announceAllAndStopLeading() {
+        rig.pass(200);
+        for (int first = 0; first < LIVE; first += BATCH_ROWS) {
+            busy.announce(first, BATCH_ROWS);
+            rig.pass(5);
+        }
+        rig.controller.stopLeading();
+        rig.pass(2);
     }
 
     /** It takes a millisecond for 200 earlier transfers, while the other threads run on. */
