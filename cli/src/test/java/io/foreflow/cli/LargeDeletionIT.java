@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hundred hosts announce a shuffle of 24 million transfers, and end them all at once. */
 @Tag("long")
@@ -48,7 +47,6 @@ class LargeDeletionIT {
     }
 
     @Test
-    @ExpectedToFail(value = "the deletions grow the heap, which never shrinks", withExceptions = AssertionError.class)
     void theControllerStaysUnderAGigabyte() throws IOException, InterruptedException {
         ShippedController controller = new ShippedController(sandbox, TOPOLOGY, "");
         List<DeafAgent> agents = IntStream.range(0, HOSTS)

@@ -172,7 +172,7 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void announced(int host, Transfers transfers, long nowNanos) {
-        sampling.advance(nowNanos);
+        sampling.advance(routing.ledger.transfers(host), layout.hosts, nowNanos);
         add(host, transfers, sequence -> sampling.weightOf(host, sequence), nowNanos);
     }
 

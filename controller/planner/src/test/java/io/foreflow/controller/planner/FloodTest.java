@@ -63,12 +63,30 @@ class FloodTest {
         assertThat(Sampling.oneInOfEarlier(4_000_000)).isOne();
     }
 
+    @Test
+    void aSmallClustersLastingBlocksTakeBoundedMemoryAndKeepTheirTotal() {
+        int hosts = 100;
+        int[] followed = new int[hosts];
+        long total = 0;
+        for (int block = 0; block < 24_000_000; block++) {
+            int host = block % hosts;
+            nowNanos += 10_000;
+            sampling.advance(followed[host], hosts, nowNanos);
+            int weight = sampling.weightOf(host, block / hosts);
+            followed[host] += Integer.signum(weight);
+            total += weight;
+        }
+
+        assertThat(IntStream.of(followed).sum()).isBetween(5_000_000, 7_500_000);
+        assertThat(total).isCloseTo(24_000_000, withinPercentage(10));
+    }
+
     /** Returns the weights of those that are followed. */
     private IntSummaryStatistics announce(int blocks, int seconds) {
         IntSummaryStatistics weights = new IntSummaryStatistics();
         for (int left = blocks; left > 0; left -= BLOCKS, outputs++) {
             nowNanos += seconds * 1_000_000_000L * BLOCKS / blocks;
-            sampling.advance(nowNanos);
+            sampling.advance(0, HOSTS, nowNanos);
             for (int block = 0; block < BLOCKS; block++) {
                 int weight = sampling.weightOf((int) (outputs % HOSTS), outputs / HOSTS * BLOCKS + block);
                 if (weight > 0) {

@@ -161,7 +161,8 @@ public final class TransferLoad {
         return transfers;
     }
 
-    int transfers(int host) {
+    /** Unbound blocks count too. */
+    public int transfers(int host) {
         return byHost.get(host).size();
     }
 
