@@ -61,8 +61,7 @@ final class LeaderReports {
     void send(AgentReport sample, AgentStatus status, String losses, boolean filesUnreadable, long nowNanos) {
         // Each agent has a phase of its own, since all join a new leader in the same second.
         if (Math.floorMod(++seconds + status.incarnation(), periodSeconds) != 0
-                && toldFaultChanges == faults.changes()
-                && !told.equals(AgentReport.getDefaultInstance())) {
+                && toldFaultChanges == faults.changes()) {
             return;
         }
         AgentReport.Builder builder = sample.toBuilder()

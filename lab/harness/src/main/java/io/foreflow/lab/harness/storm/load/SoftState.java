@@ -62,7 +62,6 @@ final class SoftState {
     /** Until it has told all, it tells no change. */
     private boolean hasToldAll;
 
-    private boolean owesReport;
     private long turns;
 
     SoftState(Night night, Reports reports, SplittableRandom random) {
@@ -99,10 +98,9 @@ final class SoftState {
                 .build());
     }
 
-    /** What a new session begins with. The report for people follows within a second. */
+    /** What a new session begins with. */
     Observation.Builder all() {
         hasToldAll = true;
-        owesReport = true;
         Observation.Builder observation = disks();
         held.forEach(each -> observation.addDemands(demandOf(each).setName(each.shuffle.name())));
         return observation;
@@ -125,8 +123,7 @@ final class SoftState {
             observation.addDemands(demandOf(shrunk).setSentBytes(SHRINK_BYTES));
         }
         reports.observed(observation.build());
-        if (owesReport || turns % turnsPerReport == 0) {
-            owesReport = false;
+        if (turns % turnsPerReport == 0) {
             reports.observed(Observation.newBuilder().setReport(report()).build());
         }
     }
