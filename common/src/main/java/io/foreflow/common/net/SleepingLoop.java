@@ -30,9 +30,9 @@ final class SleepingLoop extends SingleThreadIoEventLoop {
     @Override
     protected int runIo() {
         gapNanos = gaps.getAsLong();
-        if (gapNanos > 0 && !hasTasks()) {
-            long nowNanos = System.nanoTime();
-            LockSupport.parkNanos(Math.min(delayNanos(nowNanos), foundNanos + gapNanos - nowNanos));
+        // Timers gather too, unless one is due already.
+        if (gapNanos > 0 && !hasTasks() && delayNanos(System.nanoTime()) > 0) {
+            LockSupport.parkNanos(foundNanos + gapNanos - System.nanoTime());
         }
         int handled = super.runIo();
         if (handled > 0 && gapNanos > 0) {
