@@ -31,7 +31,7 @@ final class LocalCluster {
     private static final int HEAP_MIN_MEGABYTES = 384;
 
     /** What swarm hosts keep, and what they allocate in some seconds of a night. A real client takes twice as much. */
-    private static final int MEGABYTES_PER_TWO_HOSTS = 3;
+    private static final int MEGABYTES_PER_TWO_HOSTS = 4;
 
     /** A played agent keeps each live transfer's times, beside what its receiver keeps. */
     private static final int BYTES_PER_TRANSFER = 100;

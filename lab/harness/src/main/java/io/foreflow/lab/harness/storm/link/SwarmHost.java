@@ -64,6 +64,13 @@ final class SwarmHost implements HostLink, ControllerLinks {
         return receiver().tick(nowNanos);
     }
 
+    /** With its next renewal. A lease stands in for the probes of the leader. */
+    void probeFollowers() {
+        if (session().leased()) {
+            receiver().hastenProbes(System.nanoTime());
+        }
+    }
+
     @Override
     public Receiver.Status session() {
         return receiver().status();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.foreflow.common.settings.Address;
 import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.relay.RackRelay;
 import io.netty.buffer.ByteBuf;
@@ -43,6 +44,13 @@ public final class SwarmRack implements RackLinks {
         this.relay = new RackRelay(loop, controllers);
         // Real racks share no clock, so each has a phase of its own.
         tickAt(System.nanoTime() + ThreadLocalRandom.current().nextLong(TICK_NANOS));
+        // The followers get as many probes as from real hosts, in a sixth of the packets, and so leave more of a shared
+        // machine.
+        loop.scheduleAtFixedRate(
+                () -> hosts.forEach(SwarmHost::probeFollowers),
+                ThreadLocalRandom.current().nextLong(Protocol.PROBE_NANOS),
+                Protocol.PROBE_NANOS,
+                TimeUnit.NANOSECONDS);
     }
 
     @Override

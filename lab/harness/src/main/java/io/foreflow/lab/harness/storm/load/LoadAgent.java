@@ -236,10 +236,11 @@ public final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements
                 to++;
             }
             List<Storm.Output> finished = outputs.subList(from, to);
-            List<Demand> grown = StormShare.demandsOf(outputs.subList(0, to)).stream()
-                    .filter(demand ->
-                            finished.stream().anyMatch(done -> done.shuffle().key() == demand.getShuffle()))
-                    .toList();
+            List<Demand> grown = StormShare.demandsOf(outputs.subList(0, to).stream()
+                    .filter(output -> finished.stream()
+                            .anyMatch(done ->
+                                    done.shuffle().key() == output.shuffle().key()))
+                    .toList());
             Observation sizes = Observation.newBuilder().addAllDemands(grown).build();
             steps.add(new Step(offsetNanos, dueNanos -> {
                 if (withSizes) {

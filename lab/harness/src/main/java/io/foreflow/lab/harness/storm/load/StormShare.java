@@ -13,6 +13,10 @@ import java.util.Map;
 
 /** One agent's part of one storm. */
 final class StormShare {
+    private static final Demand NO_DEMAND = Demand.newBuilder()
+            .addAllBytesByDisk(Collections.nCopies(Storm.DISKS, 0L))
+            .build();
+
     final int size;
     final long[] sizesBytes;
 
@@ -49,10 +53,9 @@ final class StormShare {
     static List<Demand> demandsOf(List<Storm.Output> outputs) {
         Map<Long, Demand.Builder> byShuffle = new LinkedHashMap<>();
         for (Storm.Output output : outputs) {
-            Demand.Builder demand = byShuffle.computeIfAbsent(output.shuffle().key(), key -> Demand.newBuilder()
+            Demand.Builder demand = byShuffle.computeIfAbsent(output.shuffle().key(), key -> NO_DEMAND.toBuilder()
                     .setShuffle(key)
-                    .setName(output.shuffle().name())
-                    .addAllBytesByDisk(Collections.nCopies(Storm.DISKS, 0L)));
+                    .setName(output.shuffle().name()));
             Transfers batch = output.transfers();
             for (int row = 0; row < batch.getSizeBytesCount(); row++) {
                 int disk = batch.getDisk(row);

@@ -6,9 +6,10 @@ import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Transfers;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
  * The workload of one storm, the same in every process. There are three map outputs for every 40 fetches, in shuffles of
@@ -34,6 +35,7 @@ public final class Storm {
     private final int hosts;
     private final int maps;
     private final List<Exchange> exchanges = new ArrayList<>();
+    private final Map<Integer, List<Reducer>> reducersByHost = new HashMap<>();
     private final Zipf popularity;
 
     public Storm(StormSpec spec, int hosts) {
@@ -50,6 +52,16 @@ public final class Storm {
                     .mapToInt(draw -> (hottestHost + (int) (draw * draw * hosts)) % hosts)
                     .toArray();
             exchanges.add(new Exchange(Shuffle.of("storm-" + spec.seed() + "-" + spec.number(), i), reducerHosts));
+            for (int partition = 0; partition < reducers; partition++) {
+                reducersByHost
+                        .computeIfAbsent(reducerHosts[partition], host -> new ArrayList<>())
+                        .add(Reducer.newBuilder()
+                                .setShuffle(exchanges.get(i).shuffle().key())
+                                .setFirstPartition(partition)
+                                .setEndPartition(partition + 1)
+                                .setHost(reducerHosts[partition])
+                                .build());
+            }
         }
     }
 
@@ -78,18 +90,7 @@ public final class Storm {
     }
 
     public List<Reducer> reducersOn(int host) {
-        List<Reducer> reducers = new ArrayList<>();
-        for (Exchange exchange : exchanges) {
-            IntStream.range(0, exchange.reducerHosts().length)
-                    .filter(partition -> exchange.reducerHosts()[partition] == host)
-                    .forEach(partition -> reducers.add(Reducer.newBuilder()
-                            .setShuffle(exchange.shuffle().key())
-                            .setFirstPartition(partition)
-                            .setEndPartition(partition + 1)
-                            .setHost(host)
-                            .build()));
-        }
-        return reducers;
+        return reducersByHost.getOrDefault(host, List.of());
     }
 
     private static Transfers blocks(Exchange exchange, int count, SplittableRandom random) {
