@@ -14,8 +14,8 @@ One took away a NameNode's options, and four left a worker or a job unable to ru
 | **That block, and checks that run nothing** | Chosen. The block is harmless whatever came before it, so only whether it is reached needs checking. It has about 160 lines fewer than the check that ran the script |
 | All of `install` in Java | The copying of files and the units had one fault between them. Only the reading and editing moved, into `foreflow setup` |
 
-**The checks.** `bash -n` parses the script inside braces, which fails if a further line would join a quote, a here-document or the last command. The agent's reader of scripts finds a `return` or `exit` that no condition decides on,
-options that are made read-only, and a hook that the site gives itself. Where the reader misses such a hook the JVM gets the option twice, and the second does nothing.
+**The checks.** `bash -n` parses the script inside braces, which fails if a further line would join a quote, a here-document or the last command. The same test of the text before a line with `return` or `exit` shows that no condition encloses it.
+The agent's reader of scripts was tried for that, and missed one after a here-document in 1,000 made-up sites. It finds options that are made read-only, and a hook that the site gives itself. Where the reader misses such a hook the JVM gets the option twice, and the second does nothing.
 The block goes in the last script that the server runs, since a later one may give an empty variable its default.
 
 **Removal** deletes whole lines that `install` can have written, and checks only that Bash can still parse the rest. The block keeps the lines of 0.4.0, between two comments, so one pattern covers both releases.

@@ -81,7 +81,7 @@ record Hooking(Server server, Path directory, Path jar, Path meeting, String hos
         if (!block.isEmpty()) {
             if (!script.endsCleanly(own)) {
                 throw refusal(named, "Bash cannot parse it, or would take further lines for part of its last command");
-            } else if (new ShellVariables(named, own).alwaysEndsEarly()) {
+            } else if (script.alwaysEndsEarly(own)) {
                 throw refusal(named, "it returns or exits before its end");
             } else if (server.variables.stream().flatMap(Variable::names).anyMatch(site::mayBeReadOnly)) {
                 throw refusal(named, "the server's scripts make its options read-only");

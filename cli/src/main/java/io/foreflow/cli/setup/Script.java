@@ -13,12 +13,16 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A script of the site's, and a draft beside it that can be parsed before it takes the script's place. Its text has a character
  * for each byte, whatever the encoding. Links to it, its owner and its rights stay.
  */
 final class Script implements AutoCloseable {
+    private static final Pattern END = Pattern.compile("(?:\\A|\\n)[ \\t]*(?:return|exit)(?=[\\s;]|\\z)");
+
     final Path file;
     final Path draft;
     final boolean exists;
@@ -54,6 +58,16 @@ final class Script implements AutoCloseable {
     boolean endsCleanly(String before) throws IOException, InterruptedException {
         writeDraft("{ :\n" + before + "\n}\n");
         return canParse(draft);
+    }
+
+    /** Whether a line of this text returns or exits, outside any condition, function or here-document. */
+    boolean alwaysEndsEarly(String whole) throws IOException, InterruptedException {
+        for (Matcher end = END.matcher(whole); end.find(); ) {
+            if (endsCleanly(whole.substring(0, end.start()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Asks Bash, which Spark's and Hadoop's start scripts use. It runs nothing of the script. */

@@ -100,6 +100,7 @@ class HookingTest {
                 "if [ -z \"$SITE_SCRATCH\" ]; then\n  exit 1\nfi\n",
                 "die() {\n  exit 1\n}\n",
                 ": <<NOTE\nexit\nNOTE\n",
+                "true ||\n  exit 1\ntrue || \\\n  exit 1\n",
                 "readonly SITE=1\n"
             })
     void aScriptThatRunsToItsEndUnderTheServersUnitIsHooked(String text) throws Exception {
@@ -125,6 +126,7 @@ class HookingTest {
             strings = {
                 "return\n",
                 "exit 1\n",
+                ": <<NOTE\nNOTE\nreturn 0",
                 "cat <<EOF\n",
                 "readonly SPARK_WORKER_OPTS=-Xmx9g\n",
                 "declare -rx SPARK_SHUFFLE_OPTS=-Xmx9g\n",

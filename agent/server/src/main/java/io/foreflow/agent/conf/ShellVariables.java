@@ -44,8 +44,6 @@ public final class ShellVariables {
     /** Why no later line can be trusted, or empty. */
     private String lost = "";
 
-    private boolean endsEarly;
-
     public ShellVariables(Path file, String script) {
         this.file = file;
         ShellWords.split(script.replace("\r\n", "\n")).forEach(this::read);
@@ -62,11 +60,6 @@ public final class ShellVariables {
 
     public boolean mayBeReadOnly(String name) {
         return readOnly.contains(name);
-    }
-
-    /** Whether it has a {@code return} or an {@code exit} that no condition decides on. */
-    public boolean alwaysEndsEarly() {
-        return endsEarly;
     }
 
     /** Those whose values are in no doubt. */
@@ -109,7 +102,6 @@ public final class ShellVariables {
             arguments(words).forEach(word -> readOnly.add(word.text().split("=", 2)[0]));
         }
         if (name.equals("return") || name.equals("exit")) {
-            endsEarly |= doubt.isEmpty();
             lost = "follows a '" + name + "'";
         } else if (words.stream()
                 .anyMatch(word -> !word.literal() && word.text().matches("(?s)[^<]*<<[^<]*"))) {
