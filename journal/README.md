@@ -102,6 +102,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Hadoop's hook](hadoop-hook.md) | Hold each map's write, and trickle its header | Encrypted MapReduce is scheduled, and no fault of an agent fails a fetch |
 | [A lighter agent](a-lighter-agent.md) | Restart from an archive of classes, and read no disk on the way | An agent is back in 1 to 2 s, where it took 3 to 5 |
 | [Fewer wakings](fewer-wakings.md) | Put the hooks' pipes on the loop, gather logs, and hold nothing without cores | A fifth less processor time |
+| [An agent at rest](an-agent-at-rest.md) | Give no lease to a hook that would hold nothing, and no thread to an idle disk | A quarter less processor time on flash, and under half with 36 idle disks |
 | [Deleting the proxy](deleting-the-proxy.md) | Remove it, with the supervisor and drains | 16,000 lines and eleven known issues fewer |
 | [No jar](no-jar.md) | Take completions from the service's log | 10.7 s on a spindle, where the hook takes 10.0 |
 | [Shared connections](shared-connections.md) | Schedule each request on an executor's connection, and pin the demo's maps | Real Spark: from 24.7 s to 11.4 s, for both changes together |

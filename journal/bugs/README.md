@@ -871,7 +871,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A shuffle of mostly empty blocks stopped all reading ahead](empty-blocks-stop-reading-ahead.md)
 - [A replaced disk was scheduled at the old disk's cost](replaced-disk-keeps-old-cost.md)
 - [The release at the minute could be missed](release-at-the-minute-misses-its-window.md)
-- [With 36 disks an idle agent takes over twice its promised processor time](many-disks-double-idle-cost.md)
+- [With 36 disks an idle agent took over twice its promised processor time](many-disks-double-idle-cost.md)
 
 ### Installing and removing
 
