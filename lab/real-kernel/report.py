@@ -35,9 +35,13 @@ def name_shares(shares):
     return ", ".join(f"{name.replace('_', ' ')} {share:.0%}" for name, share in shares.items() if share >= 0.01)
 
 
+def each_disk(host):
+    return zip(host["disks"], host["seeks"]) if host.get("seeks") else []
+
+
 def list_seeks(hosts):
     """Each line has the mean of the workers, and the disk that was busiest."""
-    disks = [(counts["busy_s"], kinds) for host in hosts for counts, kinds in zip(host["disks"], host.get("seeks", []))]
+    disks = [(counts["busy_s"], kinds) for host in hosts for counts, kinds in each_disk(host)]
     busiest = max(disks, key=lambda disk: disk[0], default=(0, {}))[1]
 
     def add_up(each, kind, parts):
