@@ -50,7 +50,7 @@ final class Adviser implements AutoCloseable {
         for (int disk = 0; disk < disks.size(); disk++) {
             shares.put(disks.get(disk).toString(), paceOf.apply(disk));
         }
-        advice = new DiskShares(shares, false).encode();
+        advice = new DiskShares(shares).encode();
         renew();
     }
 

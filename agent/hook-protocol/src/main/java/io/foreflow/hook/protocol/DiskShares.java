@@ -23,13 +23,9 @@ public final class DiskShares {
 
     private final Map<String, DiskPace> byDirectory;
 
-    /** Whether a DataNode's blocks are steered on all of these disks, and so borrow their space already. */
-    public final boolean areBlocksSteered;
-
     /** @param byDirectory by absolute path. Empty where nothing is steered, as in {@code observe} mode */
-    public DiskShares(Map<String, DiskPace> byDirectory, boolean areBlocksSteered) {
+    public DiskShares(Map<String, DiskPace> byDirectory) {
         this.byDirectory = byDirectory;
-        this.areBlocksSteered = areBlocksSteered;
     }
 
     public boolean isEmpty() {
@@ -61,7 +57,6 @@ public final class DiskShares {
                 out.writeLong(directory.getValue().freeInodes);
                 out.writeLong(directory.getValue().totalInodes);
             }
-            out.writeBoolean(areBlocksSteered);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -80,6 +75,6 @@ public final class DiskShares {
         for (int left = in.readInt(); left > 0; left--) {
             byDirectory.put(in.readUTF(), new DiskPace(in.readDouble(), in.readInt(), in.readLong(), in.readLong()));
         }
-        return new DiskShares(byDirectory, in.readBoolean());
+        return new DiskShares(byDirectory);
     }
 }

@@ -14,27 +14,24 @@ public final class DiskChooser {
     public static final double TASKS_MARGIN = 0.01;
 
     /** HDFS passes over a volume that is full. */
-    static final double VOLUMES_MARGIN = 0.08;
-
-    /** For tasks' files beside steered blocks. The blocks stay for good, and would otherwise leave them no margin at all. */
-    static final double TASKS_MARGIN_BESIDE_BLOCKS = 0.10;
+    static final double VOLUMES_MARGIN = 0.10;
 
     private final AdviceFile<DiskShares> advice;
-    private final boolean isForBlocks;
+    private final double margin;
     private final TrialFiles trials;
 
-    private DiskChooser(String hookDirectory, String name, boolean isForBlocks) {
-        trials = new TrialFiles(isForBlocks);
+    private DiskChooser(String hookDirectory, String name, double margin, boolean forcesTrials) {
+        trials = new TrialFiles(forcesTrials);
         advice = new AdviceFile<>(Paths.get(hookDirectory), name, DiskShares::decode);
-        this.isForBlocks = isForBlocks;
+        this.margin = margin;
     }
 
     public static DiskChooser forTasks(String hookDirectory) {
-        return new DiskChooser(hookDirectory, DiskShares.FOR_TASKS, false);
+        return new DiskChooser(hookDirectory, DiskShares.FOR_TASKS, TASKS_MARGIN, false);
     }
 
     public static DiskChooser forVolumes(String hookDirectory) {
-        return new DiskChooser(hookDirectory, DiskShares.FOR_VOLUMES, true);
+        return new DiskChooser(hookDirectory, DiskShares.FOR_VOLUMES, VOLUMES_MARGIN, true);
     }
 
     /** Whether the last agent that was heard steered these files. Its advice has no lease while the disks are equal. */
@@ -69,21 +66,7 @@ public final class DiskChooser {
         DiskShares current = advice.current();
         return current == null
                 ? null
-                : new DiskChoice(
-                        current,
-                        candidates,
-                        drawn,
-                        fileBytes,
-                        marginUnder(current),
-                        trials,
-                        ThreadLocalRandom.current());
-    }
-
-    private double marginUnder(DiskShares current) {
-        if (isForBlocks) {
-            return VOLUMES_MARGIN;
-        }
-        return current.areBlocksSteered ? TASKS_MARGIN_BESIDE_BLOCKS : TASKS_MARGIN;
+                : new DiskChoice(current, candidates, drawn, fileBytes, margin, trials, ThreadLocalRandom.current());
     }
 
     /** The directory to draw again for, or {@code drawn}. */

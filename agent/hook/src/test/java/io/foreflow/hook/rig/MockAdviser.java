@@ -21,19 +21,13 @@ public final class MockAdviser implements AutoCloseable {
     private final byte[] body;
 
     public MockAdviser(Path hookDirectory, String name, List<Path> directories, double... shares) throws IOException {
-        this(hookDirectory, name, false, directories, shares);
-    }
-
-    public MockAdviser(
-            Path hookDirectory, String name, boolean areBlocksSteered, List<Path> directories, double... shares)
-            throws IOException {
         Files.setAttribute(Files.createDirectories(Door.in(hookDirectory)), "unix:mode", 0755);
         Map<String, DiskPace> byDirectory = new HashMap<>();
         for (int i = 0; i < shares.length; i++) {
             byDirectory.put(directories.get(i).toString(), new DiskPace(shares[i], 0));
         }
         writer = new AdviceWriter(hookDirectory, name);
-        body = new DiskShares(byDirectory, areBlocksSteered).encode();
+        body = new DiskShares(byDirectory).encode();
         writer.advise(body);
         thread.submit(this::keepRenewing);
     }

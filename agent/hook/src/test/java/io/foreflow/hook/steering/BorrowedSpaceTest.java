@@ -72,7 +72,7 @@ class BorrowedSpaceTest {
                     .toArray();
             host = new ModelDisks(sizes, stock.clone());
             host.dice = new Random(hooksSeed);
-            host.margin = random.nextBoolean() ? DiskChooser.TASKS_MARGIN : DiskChooser.TASKS_MARGIN_BESIDE_BLOCKS;
+            host.margin = random.nextBoolean() ? DiskChooser.TASKS_MARGIN : DiskChooser.VOLUMES_MARGIN;
             limit = List.of(0.0, 0.02, 0.1, 0.1, 0.3, 0.5).get(random.nextInt(6));
             if (random.nextInt(3) == 0) {
                 host.refusing.add(random.nextInt(sizes.length));

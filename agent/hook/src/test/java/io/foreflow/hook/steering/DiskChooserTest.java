@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,30 +54,10 @@ class DiskChooserTest {
         }
     }
 
-    @Test
-    void tasksBorrowMoreOnlyBesideSteeredBlocksAndThoseLeaveThemSome() throws Exception {
-        Candidates disks = directories(68, 50);
-        List<Path> paths = List.of(home.resolve("0"), home.resolve("1"));
-
-        try (MockAdviser alone = new MockAdviser(home, DiskShares.FOR_TASKS, false, paths, 1e-9, 1)) {
-            assertThat(pickOf(DiskChooser.forTasks(home.toString()), disks)).isZero();
-        }
-        try (MockAdviser tasks = new MockAdviser(home, DiskShares.FOR_TASKS, true, paths, 1e-9, 1);
-                MockAdviser blocks = new MockAdviser(home, DiskShares.FOR_VOLUMES, true, paths, 1e-9, 1)) {
-            assertThat(pickOf(DiskChooser.forTasks(home.toString()), disks)).isOne();
-            assertThat(pickOf(DiskChooser.forVolumes(home.toString()), disks)).isZero();
-        }
-    }
-
-    private static int pickOf(DiskChooser chooser, Candidates disks) {
-        return Objects.requireNonNull(await().until(() -> chooser.consider(disks, 0, 0), Objects::nonNull))
-                .pick();
-    }
-
     /** That hook reads the length of a list first, and steers nothing if it is empty. */
     @Test
     void hookOfRelease040IsToldToStandAside() {
-        byte[] advice = new DiskShares(Map.of("/data/0", DiskPace.DEAD, "/data/1", DiskPace.PROMPT), false).encode();
+        byte[] advice = new DiskShares(Map.of("/data/0", DiskPace.DEAD, "/data/1", DiskPace.PROMPT)).encode();
 
         assertThat(ByteBuffer.wrap(advice).getInt()).isZero();
     }

@@ -49,7 +49,7 @@ public final class ModelDisks extends Candidates {
     }
 
     public DiskChoice consider(int drawn, long fileBytes) {
-        return new DiskChoice(new DiskShares(paces, false), this, drawn, fileBytes, margin, new ModelTrials(), dice);
+        return new DiskChoice(new DiskShares(paces), this, drawn, fileBytes, margin, new ModelTrials(), dice);
     }
 
     private final class ModelTrials extends TrialFiles {

@@ -160,12 +160,6 @@ public final class DiskMonitor {
                 .toList();
     }
 
-    public boolean allShuffleDisksHaveTables() {
-        List<MeasuredDevice> all =
-                directories.stream().map(directory -> directory.device).toList();
-        return all.subList(shuffleDirectories, all.size()).containsAll(all.subList(0, shuffleDirectories));
-    }
-
     /** One for each shuffle directory. */
     public List<DiskHealth> healthOfShuffles() {
         return health.subList(0, shuffleDirectories);

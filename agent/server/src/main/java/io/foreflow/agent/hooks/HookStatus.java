@@ -86,13 +86,6 @@ public record HookStatus(
                 || framework.equals(ClusterAdvice.FRAMEWORK);
     }
 
-    /** Whether a DataNode follows the advice on disks. */
-    public boolean steersBlocks() {
-        return servers.stream()
-                .flatMap(server -> server.serving.stream())
-                .anyMatch(framework -> framework.startsWith(DiskShares.VOLUMES_FRAMEWORK + " "));
-    }
-
     /** How many hooks tell the agent of their servers' fetches. */
     public int working() {
         return (int) servers.stream().filter(Server::showsFetches).count();

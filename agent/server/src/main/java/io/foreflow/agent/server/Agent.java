@@ -400,7 +400,6 @@ final class Agent {
         fileAccess.sampled(status.sight());
         hooks.sampled(status.sight().outputs());
         hdfsServers.sample(status.hook().servers());
-        adviser.setHasDataNode(status.hook().steersBlocks());
         metrics.update(status);
         if (control.isLeased(nowNanos)) {
             leaderReports.send(

@@ -37,7 +37,6 @@ public final class DiskAdviser {
     private final Audience tasks;
     private final Audience volumes;
     private List<Steered> steered = List.of();
-    private boolean hasDataNode;
     private boolean isRenewing;
 
     /**
@@ -79,7 +78,7 @@ public final class DiskAdviser {
             }
         }
 
-        void review(List<DiskHealth> all, boolean areBlocksSteered) {
+        void review(List<DiskHealth> all) {
             List<DiskPace> paces = Paces.of(all);
             double[] found = DiskPace.sharesAmong(paces);
             boolean differ = Arrays.stream(found).anyMatch(share -> share < 1);
@@ -92,7 +91,7 @@ public final class DiskAdviser {
                 byAnyPath.putIfAbsent(disks.realPathOf(all.get(i)), pace);
                 byAnyPath.put(all.get(i).path(), pace);
             }
-            byte[] next = new DiskShares(byAnyPath, areBlocksSteered).encode();
+            byte[] next = new DiskShares(byAnyPath).encode();
             if (!Arrays.equals(next, body)) {
                 isUneven = differ;
                 body = next;
@@ -128,11 +127,6 @@ public final class DiskAdviser {
         steered = choices;
     }
 
-    /** Whether a DataNode's hook follows the advice now. */
-    public void setHasDataNode(boolean isFollowed) {
-        hasDataNode = isFollowed;
-    }
-
     /** Why the advice cannot be written. Safe from any thread. */
     public Optional<String> problem() {
         return tasks.problem.or(() -> volumes.problem);
@@ -147,11 +141,8 @@ public final class DiskAdviser {
     }
 
     private void review() {
-        boolean steersBlocks = steered.contains(Steered.VOLUMES);
-        tasks.review(
-                steered.contains(Steered.TASKS) ? disks.healthOfShuffles() : List.of(),
-                steersBlocks && hasDataNode && disks.allShuffleDisksHaveTables());
-        volumes.review(steersBlocks ? disks.healthOfTables() : List.of(), steersBlocks);
+        tasks.review(steered.contains(Steered.TASKS) ? disks.healthOfShuffles() : List.of());
+        volumes.review(steered.contains(Steered.VOLUMES) ? disks.healthOfTables() : List.of());
         writeAndKeepRenewing();
     }
 

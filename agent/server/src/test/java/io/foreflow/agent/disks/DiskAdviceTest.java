@@ -75,24 +75,6 @@ class DiskAdviceTest {
     }
 
     @Test
-    void tasksAreToldThatBlocksAreSteeredOnlyWhileADataNodeOnAllTheirDisksFollowsAdvice() {
-        assertThat(advice(DiskShares.FOR_TASKS).areBlocksSteered).isFalse();
-
-        adviser.setHasDataNode(true);
-        pass(1);
-        assertThat(advice(DiskShares.FOR_TASKS).areBlocksSteered).isTrue();
-
-        adviser.steer(List.of(Steered.TASKS));
-        pass(1);
-        assertThat(advice(DiskShares.FOR_TASKS).areBlocksSteered).isFalse();
-
-        adviser.steer(List.of(Steered.values()));
-        monitor.follow(() -> List.of(home.resolve("a/dfs")));
-        pass(6);
-        assertThat(advice(DiskShares.FOR_TASKS).areBlocksSteered).isFalse();
-    }
-
-    @Test
     void restartedAgentDoesNotCallASlowDiskSound() {
         sda.requestMillis *= 8;
         pass(15);
