@@ -92,7 +92,6 @@ final class ExpectedTimes {
                         usualByType.get(type).transferMillis());
             }
         }
-        Int2IntMap pairMillisByRack = findPairMillisByRack();
         for (HostWaits row : hosts) {
             for (int disk = 0; disk < row.getTransferMillisCount(); disk++) {
                 int millis = millis(row, disk);
@@ -103,45 +102,24 @@ final class ExpectedTimes {
                     advice.disk(row.getKeys().getStorage(disk), millis - transfer, transfer);
                 }
             }
-            adviseOfHost(row, pairMillisByRack.get(rackOf(row)), advice);
+            adviseOfHost(row, advice);
         }
         IntStream.range(0, uplinks.getOutMillisCount())
                 .forEach(rack -> advice.rack(rack, uplinks.getOutMillis(rack), uplinks.getInMillis(rack)));
         return advice.usualRack(usualOutMillis, usualInMillis);
     }
 
-    /** HDFS puts two replicas in the rack that it draws, so no host there is quicker than its second quickest. */
-    private Int2IntMap findPairMillisByRack() {
-        Int2IntMap quickest = new Int2IntOpenHashMap();
-        Int2IntMap second = new Int2IntOpenHashMap();
-        for (HostWaits row : hosts) {
-            int rack = rackOf(row);
-            int millis = (int) hostMillis(row, mainType);
-            if (rack != ClusterAdvice.NO_RACK && millis > 0 && millis < ClusterAdvice.MILLIS_MAX) {
-                if (quickest.containsKey(rack)) {
-                    second.mergeInt(rack, Math.max(millis, quickest.get(rack)), Math::min);
-                }
-                quickest.mergeInt(rack, millis, Math::min);
-            }
-        }
-        return second;
-    }
-
-    private int rackOf(HostWaits row) {
-        return findHost(row).map(Topology.Host::rack).orElse(ClusterAdvice.NO_RACK);
-    }
-
     /** A DataNode can put a new block only on a disk of the block's storage type. */
-    private void adviseOfHost(HostWaits row, int pairMillis, ClusterAdvice.Builder advice) {
+    private void adviseOfHost(HostWaits row, ClusterAdvice.Builder advice) {
         int key = row.getKeys().getDataNode();
         IntSet types = new IntArraySet();
         IntStream.range(0, row.getTransferMillisCount()).forEach(disk -> types.add(typeOf(row, disk)));
         int firstType = types.contains(mainType) ? mainType : typeOf(row, 0);
         for (int type : types.toIntArray()) {
             long transfer = forNewBlock(row, type, this::transferMillis);
-            long wait = Math.max(hostMillis(row, type), type == mainType ? pairMillis : 0) - transfer;
+            long wait = forNewBlock(row, type, this::millis) - transfer;
             if (type == firstType) {
-                advice.host(key, rackOf(row), wait, transfer);
+                advice.host(key, findHost(row).map(Topology.Host::rack).orElse(ClusterAdvice.NO_RACK), wait, transfer);
             }
             if (type != mainType) {
                 advice.hostsDisksOf(type, key, wait, transfer);
@@ -227,23 +205,6 @@ final class ExpectedTimes {
         return row.getHost() < topology.hosts().size()
                 ? Optional.of(topology.hosts().get(row.getHost()))
                 : Optional.empty();
-    }
-
-    /**
-     * Steering within a host lasts only as long as its margin of space, which map outputs need more than blocks do. So a host
-     * with a slow disk counts as no quicker than if its disks took blocks in turn. It is 0 with no disk of that type.
-     */
-    private long hostMillis(HostWaits row, int type) {
-        long steeredMillis = forNewBlock(row, type, this::millis);
-        if (row.getSlowCount() == 0) {
-            return steeredMillis;
-        }
-        double inTurnMillis = IntStream.range(0, row.getTransferMillisCount())
-                .filter(disk -> typeOf(row, disk) == type && !isOutOfUse(row, disk))
-                .map(disk -> transferMillis(row, disk) + row.getQueueMillis(disk))
-                .average()
-                .orElse(0);
-        return Math.max(steeredMillis, (long) Math.min(ClusterAdvice.MILLIS_MAX - 1, inTurnMillis));
     }
 
     /** A host's agent gives more new blocks to its quicker disks, which makes their mean time a harmonic one. */

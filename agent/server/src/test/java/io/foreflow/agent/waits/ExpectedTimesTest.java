@@ -50,22 +50,6 @@ class ExpectedTimesTest {
     }
 
     @Test
-    void aHostIsSparedNewBlocksWhileItsSlowDiskHasALongQueue() {
-        take(row(0, 70, 280, 70).addSlow(1).setQueueMillis(1, 3000), row(1, 70, 70, 70), row(2, 70, 70, 70));
-
-        assertThat(advice().hostMillis(0, DISK)).isEqualTo((70 + 3280 + 70) / 3);
-        assertThat(advice().hostMillis(1, DISK)).isEqualTo(70);
-    }
-
-    @Test
-    void aSoundHostIsSparedNewBlocksIfTheOnlyOtherInItsRackIsSlow() {
-        take(row(0, 280), row(1, 70), row(40, 70), row(41, 70), row(80, 70));
-
-        assertThat(IntStream.of(0, 1, 40, 41, 80).map(host -> advice().hostMillis(host, DISK)))
-                .containsExactly(280, 280, 70, 70, 70);
-    }
-
-    @Test
     void disksThatAreOutOfUseDoNotSetTheUsualTime() {
         take(row(0, 65_535), row(1, 65_535), row(2, 70));
 
