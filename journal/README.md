@@ -148,6 +148,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Playing 10,000 hosts on one machine](swarm.md) | Play most racks by a swarm, and check it with real clients | It loads the leader as real clients do. Real time at 10,000 hosts is not shown, and the leader's heap fills first |
 | [One leader for 10,000 hosts](ten-thousand-hosts.md) | Rank on a thread of its own, shed work when behind, and let the heap grow | 5,000 hosts are served, and 7,500 in one run of three. At 10,000 leases lapse |
 | [Nights of 500,000 applications](half-a-million-applications.md) | Keep runs encoded in shared pages, and survey only what has changed | Three such nights are stored, and `forecast` answers in 1 s |
+| [The leader's limit](the-leaders-limit.md) | Take stalls out of snapshots and failovers, and compile without speculation | Failovers at 6,000 hosts take 0.3 to 0.4 s. The leader is no cheaper, and 10,000 hosts are still too many |
 | [Starting three controllers on four cores](starting-controllers.md) | Start from an archive of classes, and still warm up first | Leases come after 3.9 to 4.5 s |
 | [Keeping confirmed records](keeping-confirmed-records.md) | Refuse what does not fit the heap, and let no one clock age anything | A full store in 768 MB loses nothing and ends no controller, but leadership can move while it learns |
 

@@ -925,6 +925,7 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A refused order to forget blamed earlier orders, though there were none](long-job-blocks-forgetting.md)
 - [After an upgrade, a full store refused its own DAGs](full-store-refuses-stored-dags.md)
 - [A burst of large packed events ran a controller out of memory](burst-of-large-dags-ends-controller.md)
+- [A snapshot held up every commit](snapshot-holds-up-commits.md)
 
 ### Alerts, forecasts and reports
 

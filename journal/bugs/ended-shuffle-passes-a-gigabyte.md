@@ -22,4 +22,14 @@ Since [snapshots make less garbage and load takes no ballast](../ten-thousand-ho
 Endings are now read in place from their bytes, by `EncodedEndings`, so no list of them is built. The wire and the log are the same. The test then gave 1.15 GB, in one run on four busy cores.
 So those lists were only part of the cause, and the rest has not been profiled.
 
-**Test.** `LargeDeletionIT` is expected to fail. It is a [known issue](../../docs/known-issues.md).
+**The rest was mostly live data.** With 24 million blocks announced, the controller was at 983 MB before any deletion. The planner keeps about 20 bytes for each block that it follows, and only their rate was bounded.
+It now follows a sample once a host has its share of 5 million, or 50,000 if that is more. Blocks outside the sample get no second choice of path.
+
+| The test's load, on a busy machine, in MB | Before the first deletion | After the third |
+|---|---|---|
+| Before, with a profiler | 983 | 1,219 |
+| After | 715 | 928 |
+| Two at once, at the lowest priority under a load near 300 | 759, 849 | 956, 1,042 |
+| Three at once there, with [entries read in place](../../experiments/the-leaders-limit/README.md) | 705, 778, 695 | 1,369, 1,208, 1,519 |
+
+**Test.** `FloodTest.aSmallClustersLastingBlocksTakeBoundedMemoryAndKeepTheirTotal`, and `LargeDeletionIT`, which is no longer expected to fail. A controller that is starved of cores still passes 1 GB, which is a [known issue](../../docs/known-issues.md).

@@ -15,6 +15,7 @@ are in the manual.
 | [Job rules](job-rules.md), [traces](traces.md) | Priorities and tenants, and the Facebook trace |
 | [Faults](faults.md), [storms](storm.md) | The promises under faults, and placement with no relays |
 | [Storms with a stalling generator](storm-with-a-stalling-generator.md) | A busy night and a failover, as published with 0.3.0 |
+| [Storms in release 0.4.0](storm-of-0.4.0.md) | Busy nights and failovers of 2,400 to 10,000 hosts |
 | [Simulator](simulator.md), [commands](commands.md) | Their speed, and the simulator's accuracy |
 | [Later simulations](simulated.md) | Harrow, foresight, larger blocks and single jobs, at the commits that it names |
 | [The proxy](proxy.md) | Crowds of readers, and restarts under the supervisor |
