@@ -54,10 +54,11 @@ So it helps again within 2 s. In three earlier rounds at three times the load, o
 
 ## What it costs
 
-- After a second with no large fetch, a cached host hears of the next up to 20 ms late, so that fetch's first bytes take the hashed path.
 - After 10 s with no request, a lease is renewed every 40 ms and not 20. The first requests then outlast a stall of the agent of 60 ms, and not 80.
 - A disk that hangs after 5 idle seconds is named up to 250 ms later. A root that is missing is looked for every 250 ms, and not 200.
-- While a cached host rests, `explain` times its fetches in steps of 20 ms, as it already did for a busy one.
+- After a second with no large fetch, a cached host does not hold the next, so that fetch's first bytes may take the hashed path.
+
+At first a resting hook also gathered its events for 20 ms, and the figures above are of that form. [That lost fetches](bugs/resting-agent-misses-deleted-files.md), so a quiet server again tells of each at once.
 
 ## What stands in the way of 2%
 

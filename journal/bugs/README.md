@@ -982,3 +982,4 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [Unheld requests pass Spark's limit on chunks when the hook's memory is full](full-budget-still-passes-chunk-limit.md)
 - [A disk with a long queue is never probed](busy-disk-is-never-probed.md)
 - [The benchmark ran out of disk, and named a log that was not there](benchmark-runs-out-of-disk.md)
+- [A resting agent did not count fetches whose files were deleted at once](resting-agent-misses-deleted-files.md)

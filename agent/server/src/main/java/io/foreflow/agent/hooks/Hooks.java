@@ -321,7 +321,10 @@ public final class Hooks {
                 && mayHold(hook)
                 && !(session.scheduler().hasNothingToGain() && isBusy);
         boolean isEager = session.mode() == Mode.OBSERVE || (isSteering() && mayHold(hook));
-        int gatherMillis = holds && !isBusy ? 0 : holds || isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
+        // A quiet server's calls come at once even if they are not held, since a job may delete the files as soon as it
+        // has them.
+        boolean isPrompt = !isBusy && (holds || (session.isActive() && hook.mayServeShuffles()));
+        int gatherMillis = isPrompt ? 0 : holds || isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         long nowNanos = timers.nanoTime();
         hook.marks.renew(nowNanos);
         hook.renewals.renew(holds, mayMark(hook), gatherMillis, nowNanos);

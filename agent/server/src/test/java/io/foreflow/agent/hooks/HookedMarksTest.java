@@ -71,7 +71,7 @@ class HookedMarksTest {
 
         steer(remote);
         assertThat(server.marks).containsExactly(ITS_MARK);
-        assertThat(server.renewals).last().isEqualTo(new Server.Renewal(false, 20, 60));
+        assertThat(server.renewals).last().isEqualTo(new Server.Renewal(false, 0, 60));
 
         server.renewals.clear();
         host.timers.passMillis(200);

@@ -335,6 +335,13 @@ class HooksTest {
     }
 
     @Test
+    void aQuietServerThatHoldsNothingStillTellsOfEachCallBeforeItsFilesCanBeDeleted() {
+        host.answers.put("wouldHoldNothing", true);
+
+        assertThat(server.nextRenewal()).matches(renewal -> !renewal.hold() && renewal.gatherMillis() == 0);
+    }
+
+    @Test
     void theFirstEventThatGivesSomethingToGainEndsARest() {
         host.answers.put("wouldHoldNothing", true);
         host.timers.passMillis(1010);
