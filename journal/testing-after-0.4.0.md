@@ -73,6 +73,9 @@ Those models also read each test that the fixes had changed or deleted. Most are
 
 None of these has been shown twice.
 
+- Before it moves a file, a task's hook tries the fuller disks too, so one that has hung and is not yet suspected could stall a file that was bound elsewhere.
+- On an overloaded machine, an avoided disk got 7 indexes, and 1 read of 60. The advice's lease may have lapsed. `NameNodeInstallIT` failed once there, with an agent that had no lease.
+- `install`'s reading of a script misses an early end such as `A=1; return`. A DataNode's spinning disk that its settings omit goes unscheduled on a host of flash. The shorter listing of sockets has not run on Linux 4.18.
 - Under TLS a hooked server ended with about 160 more descriptors, 12 of deleted files. `MissingFiles.wasRenamed` may take a migrated copy for a rename.
 - At disks of 2 MB/s with a timeout of 10 s, MapReduce retried fetches after agents' faults, and its twins did not.
 - Maps of a resubmitted stage count as first attempts, and so are steered. `SparkNames.idIn` tries disks for ids that it then discards. `status` says "advised" beside a task hook of 0.4.0, which gets no advice.
