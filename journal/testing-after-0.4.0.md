@@ -73,6 +73,7 @@ Those models also read each test that the fixes had changed or deleted. Most are
 
 None of these has been shown twice.
 
+- From reading: a backup that is added while its file is still missing also lifts an order with the same pattern that is given meanwhile (`Restorer.lift`). And a replica of 0.4.0 ignores a lift, keeps the order in its snapshot, and puts it in the copies that it later saves.
 - Before it moves a file, a task's hook tries the fuller disks too, so one that has hung and is not yet suspected could stall a file that was bound elsewhere.
 - On an overloaded machine, an avoided disk got 7 indexes, and 1 read of 60. The advice's lease may have lapsed. `NameNodeInstallIT` failed once there, with an agent that had no lease.
 - `install`'s reading of a script misses an early end such as `A=1; return`. A DataNode's spinning disk that its settings omit goes unscheduled on a host of flash. The shorter listing of sockets has not run on Linux 4.18.
