@@ -983,3 +983,4 @@ These were known at commit f8a86fc8, or [found afterwards](../testing-after-0.3.
 - [A disk with a long queue is never probed](busy-disk-is-never-probed.md)
 - [The benchmark ran out of disk, and named a log that was not there](benchmark-runs-out-of-disk.md)
 - [A resting agent did not count fetches whose files were deleted at once](resting-agent-misses-deleted-files.md)
+- [A probe that returned hid that all of a disk's lookups were stuck](probe-hides-stuck-lookups.md)

@@ -104,6 +104,7 @@ final class Hook implements HookListener {
     private final List<ServedStream> decided = new ArrayList<>();
 
     private long recentAnswers;
+    private long takenNanos;
     private long heardNanos;
     private volatile boolean replayed;
     /** Whether it is known to be in the host's shuffle service, and not in an executor. */
@@ -148,10 +149,12 @@ final class Hook implements HookListener {
         return replayed;
     }
 
-    /** Those since the last call, and a quarter of what it gave, since a batch may just miss a call. */
-    long takeRecentAnswers() {
-        long recent = recentAnswers;
-        recentAnswers /= 4;
+    /** Those since the last call, and a quarter of what it gave, since a batch may just miss a call. It is for one usual tick. */
+    long takeRecentAnswers(long nowNanos) {
+        long ticks = Math.min(nowNanos - takenNanos, Session.RESTING_TICK_NANOS) / Session.TICK_NANOS;
+        long recent = recentAnswers / Math.max(1, ticks);
+        takenNanos = nowNanos;
+        recentAnswers = recent / 4;
         return recent;
     }
 

@@ -304,7 +304,7 @@ public final class Hooks {
     }
 
     void renew(Hook hook) {
-        boolean isBusy = hook.takeRecentAnswers() >= BUSY_ANSWERS;
+        boolean isBusy = hook.takeRecentAnswers(timers.nanoTime()) >= BUSY_ANSWERS;
         renew(hook, isBusy);
         if (hook.renewals.isLeased() && (!hook.isIdle(timers.nanoTime()) || mayMark(hook))) {
             // Twice a tick, so that the lease outlasts a turn of the loop, or a collection, of 80 ms.

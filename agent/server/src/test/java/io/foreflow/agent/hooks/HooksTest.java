@@ -342,6 +342,17 @@ class HooksTest {
     }
 
     @Test
+    void aHundredAnswersASecondDoNotMakeARestingServerBusy() {
+        host.answers.put("wouldHoldNothing", true);
+        host.timers.passMillis(1010);
+
+        IntStream.range(0, Hooks.BUSY_ANSWERS).forEach(chunk -> server.answer(9, chunk));
+        host.timers.passMillis(1000);
+
+        assertThat(server.renewals).isNotEmpty().allMatch(renewal -> renewal.gatherMillis() == 0);
+    }
+
+    @Test
     void theFirstEventThatGivesSomethingToGainEndsARest() {
         host.answers.put("wouldHoldNothing", true);
         host.timers.passMillis(1010);

@@ -45,12 +45,15 @@ final class LookupPool implements Lookups {
     /** Keeps trying the disk with this read, so that a hung one is known before a request needs it. */
     LookupPool probing(Runnable probe) {
         Duration period = Duration.ofNanos(limitNanos / PROBES_PER_LIMIT);
-        endsOfLooks.add(DiskRounds.OF_THIS_PROCESS.every(
-                period,
-                () -> timed(() -> {
+        endsOfLooks.add(DiskRounds.OF_THIS_PROCESS.every(period, () -> {
+            // A probe that returned would hide that all lookups are stuck.
+            if (!areAllThreadsReading()) {
+                timed(() -> {
                     probe.run();
                     return true;
-                })));
+                });
+            }
+        }));
         endsOfLooks.add(DiskRounds.OF_THIS_PROCESS.every(period, this::reportIfSilent));
         return this;
     }
@@ -97,6 +100,10 @@ final class LookupPool implements Lookups {
         } finally {
             ended();
         }
+    }
+
+    private synchronized boolean areAllThreadsReading() {
+        return reading >= THREADS;
     }
 
     private synchronized long silentNanos() {

@@ -56,6 +56,18 @@ class LookupPoolTest {
         }
     }
 
+    @Test
+    void nobodyWaitsOnceAllLookupsAreStuckThoughAProbeWouldReturn() {
+        try (Lookups lookups = new LookupPool("disk", loop::add, Duration.ofMillis(1500)).probing(() -> {})) {
+            await().atMost(Duration.ofSeconds(20)).pollInSameThread().until(() -> {
+                lookups.run(hung::join, this::hear);
+                return heard.contains("given up");
+            });
+        } finally {
+            hung.complete("back");
+        }
+    }
+
     private void hear(Optional<String> found) {
         heard.add(found.orElse("given up"));
     }
