@@ -52,6 +52,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [What scans wait for](what-scans-wait-for.md) | Let a task wait for each cold block fewer times | Map tasks are 4 to 8% shorter, and the night is not. Seven other designs lost |
 | [Spreading a shuffle evenly](even-outputs.md) | Leave outputs where the shares put them | A rule took the fullest disk from 1.9 times the mean to 1.5, and the night took as long |
 | [An agent that wakes to cold caches](waking-cold.md) | Wake less often, and see when a host is fully cached | A fifth less processor time. A cached job is still 13% slower |
+| [Bad nights](bad-nights.md) | Rename lone spills again, and keep the small margin of space | A night with a slow disk ends 1.67 times as soon on real processes. A larger margin failed a job |
 
 ## Order and paths
 

@@ -91,7 +91,21 @@ A model that tested it found that an outside client's first replica then fled th
 
 ## Where the time goes now
 
-NOW
+`slow-disk` with `--room 20`, at 857eba8b, on the fresh seed 313. Spark alone took 211.0, 225.7 and 215.3 s, and Foreflow 138.1, 129.0 and 128.9: **1.67 times as soon, where the aim was 2.** [The manual](../docs/performance/night.md#with-a-sites-room) has the other figures.
+The processors were withheld for 614 and 119 s in the first pair, and for 42 s or less in the other runs. This is the median run. Its limit is 56, from the disks with no seek, so it took 2.3 times that.
+
+|Phase|From, s|Hosts done: half/90%/last|Tasks done|Busy to 90%: cores/disks/top disk/links|Tasks' %: compute/table read/write/shuffle read/write|Last task|
+|-|-|-|-|-|-|-|
+|Night|0|128/128/128|81/105/128|78/65/72/15|27/32/10/22/6|training_set 6|
+|clicks_clean 1|1|11/12/13|5/10/13|69/75/92/0|15/74/0/0/9|worker3, 4 s: slow table read|
+|clicks_clean 2|13|54/54/55|40/52/55|80/78/88/22|13/0/22/64/0|worker2, 3 s: began last|
+|sessions 2|57|78/79/79|72/78/79|74/73/93/17|9/79/0/0/9|worker3, 3 s: began last|
+|sessions 3|79|91/91/91|86/90/91|96/38/61/17|52/0/19/25/0|worker1, 0 s: began last|
+|training_set 4|109|120/120/121|116/119/121|20/58/80/7|7/88/0/0/3|worker3, 3 s: slow table read|
+
+The chain's tails took 11 s, and its gaps 7. A core was busy for 90 s, of which the tasks had 32, the compilers 28 and the agent 6.
+
+`bad-night` was not raced again, and neither was `slow-disk` against Spark on the small spindles. On those, `bad-night` is likely to be slower than under 0.4.0.
 
 ## What stands in the way
 
