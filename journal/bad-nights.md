@@ -2,7 +2,7 @@
 
 **Problem.** `bad-night` took 247 s under 0.4.0, for a limit of 67, and its busiest disk was always busy. The fixes since then had never been raced. The aim was twice the limit, or 1.25 times what the cores need.
 
-**Result. The aim is missed.** Three changes are kept: [lone spills](#lone-spills), [checks of the cache](#checks-of-the-cache) and [a slow disk's runs](#a-slow-disks-runs). Two more were built and taken out, since each broke something.
+**Result. The aim is missed.** Two changes are kept: [lone spills](#lone-spills) and [checks of the cache](#checks-of-the-cache). Three more were built and taken out, since two broke something and one gained nothing.
 
 Runs of seed 301 are single, and on a machine that also built and tested other work. Their bytes and seeks can be compared, and their seconds only roughly. Races had a machine to themselves, and fresh seeds.
 Every answer was right in every run that was not cut off on purpose. Times are in seconds.
@@ -48,7 +48,7 @@ They read the files themselves, and pay up to three seeks for a block of 120 kB 
 | `slow-disk`, seed 307, at 0a96558b | 137.7, 146.2, 144.7† | 151.1, 146.7†, 146.5† | 1.4% longer |
 | `healthy`, seed 311, at 9316b583 | 161.3†, 137.6, 137.3 | 146.0†, 126.3, 135.8 | 1.3% shorter |
 
-The second machine's processors were withheld for 2 to 1,069 s a run, and its times follow that, so it shows only that there is no large loss. Its commit had both of the changes that were later taken out, and not yet the lone spills.
+The second machine's processors were withheld for 2 to 1,069 s a run, and its times follow that, so it shows only that there is no large loss. Its commit had the larger margin and the fewer blocks, both described below, and not yet the lone spills.
 
 ## Lone spills
 
@@ -72,7 +72,18 @@ A read with `RWF_NOWAIT` of a cold page starts the disk on it. [Each miss](bugs/
 
 ## A slow disk's runs
 
-RUNS
+A trace of the agent showed that most of a slow disk's reads were of single requests, and that those cut its long runs short. [A patch](../experiments/slow-disk-runs/README.md) made each such read a long run, and let no run be cut in its last second.
+A model of one host then read 15 files with 52 seeks, and not 64. These are `slow-disk --room 20` on seed 301, in turn.
+
+| | Without | With |
+|---|---|---|
+| Makespan | 154.9, 143.5, 138.2 | 139.8, 138.4, 154.2 |
+| Shuffles read from the slow disk, MB | 416, 157, 208 | 162, 148, 436 |
+| Its seeking for those | 24.4, 4.3, 6.5 | 5.0, 4.8, 22.8 |
+| For how long it was saturated | 77, 31, 21 | 20, 21, 77 |
+
+**It gained nothing, and was taken out.** What decides the night is how much that disk has to read, and with over 400 MB each byte cost nearly twice the seeking on either side. The patch is in the race below.
+The local tasks' own reads are the lead that is left.
 
 ## The margin of space
 

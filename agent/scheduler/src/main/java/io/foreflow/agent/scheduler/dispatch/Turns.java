@@ -83,9 +83,6 @@ final class Turns {
     /** A run is not given up sooner for a more urgent request, which bounds the time that is lost to seeks. */
     private static final long RUN_MIN_NANOS = 100_000_000;
 
-    /** Nor is a slow disk's, if its rest takes less than this. What it leaves out, this host's tasks read with three seeks a block. */
-    private static final double SLOW_REST_SECONDS = 1;
-
     /** Long blocks that have begun take no turns, so no late one begins beside them while the kernel has this much. */
     private static final double KERNEL_SECONDS_MAX = 1;
 
@@ -161,7 +158,6 @@ final class Turns {
     private boolean skipsQueue(Disk disk, long nowNanos) {
         Request request = disk.waiting.mostUrgent();
         return request != null
-                && !mustEndRun(disk)
                 && request.output.shuffle.diskBytes < FIRST_SEEKS * seekBytes
                 && !request.large
                 && disk.queue.reads() < FIRST_SEEKS
@@ -170,12 +166,6 @@ final class Turns {
                 && disk.waiting.slackSeconds(nowNanos) > 0
                 && mayBegin(disk, request, nowNanos)
                 && loadWhole(disk, request, Reach.WHOLE, nowNanos);
-    }
-
-    private boolean mustEndRun(Disk disk) {
-        return disk.run != null
-                && cache.slowDisks.include(disk.number)
-                && disk.queue.cost().secondsFor(0, disk.run.reservedBytes) < SLOW_REST_SECONDS;
     }
 
     /** The one that the disk is likely to read for. Null if it has nothing to read. */
@@ -217,12 +207,12 @@ final class Turns {
         if ((isLate || isInBlock) && urgent != null && urgent.course.rank < firstRank && pass(disk, urgent, nowNanos)) {
             return Result.BEGUN;
         }
-        if (first != null && !mustEndRun(disk) && serveQuiet(disk, first, isLate, nowNanos)) {
+        if (first != null && serveQuiet(disk, first, isLate, nowNanos)) {
             return Result.BEGUN;
         }
         if (run != null) {
             boolean yields = first != null && (isLate || first.course.rank < run.rank) && run.rank != LATE_RANK;
-            if (isInBlock || !yields || (!isLate && mustEndRun(disk)) || nowNanos - run.begunNanos < RUN_MIN_NANOS) {
+            if (isInBlock || !yields || nowNanos - run.begunNanos < RUN_MIN_NANOS) {
                 if (!hasRoom(disk, run.rank, nowNanos)) {
                     return Result.RESTING;
                 }
@@ -383,7 +373,7 @@ final class Turns {
         if (need == null || !gainsFromRuns(disk, need.output()) || (request != null && passes(request, need))) {
             return false;
         }
-        Block range = slowRun(need.output(), need.partition(), nowNanos);
+        Block range = slowRun(need, nowNanos);
         if (range == null) {
             range = doAllGangsFit() ? spareRun(need.output(), need.partition(), nowNanos) : runInTurn(need, nowNanos);
         }
@@ -412,12 +402,12 @@ final class Turns {
     }
 
     /** Null unless the disk is slow, and the run fits in what is set aside for it. Guesses of other disks give way. */
-    private @Nullable Block slowRun(LocalOutput output, int first, long nowNanos) {
-        if (!cache.slowDisks.include(output.disk)) {
+    private @Nullable Block slowRun(Gangs.Need need, long nowNanos) {
+        if (!cache.slowDisks.include(need.output().disk)) {
             return null;
         }
         long capacityBytes = cache.capacityBytes();
-        Block range = shapes.ofSlowDisk(output, first);
+        Block range = shapes.ofSlowDisk(need.output(), need.partition());
         boolean fits = range.sizeBytes() <= cache.slowDisks.roomBytesOf(capacityBytes)
                 && evictions.makeRoom(range.sizeBytes() + (long) (NEXT_SHARE * capacityBytes), 0, nowNanos);
         return fits ? range : null;
@@ -472,7 +462,7 @@ final class Turns {
         }
         Block range;
         if (cache.slowDisks.include(disk.number)) {
-            range = slowRun(need.output(), need.partition(), nowNanos);
+            range = slowRun(need, nowNanos);
         } else if (shapes.spare.hasTwoFronts(need.lap().shuffle)) {
             return false;
         } else if (doAllGangsFit() && !need.lap().shuffle.seen.isEmpty()) {
@@ -530,8 +520,6 @@ final class Turns {
                     end,
                     Math.min(maxBytes, LATE_RUN_SEEKS * seekBytes),
                     isSwamped && roomBytes(1 - NEXT_SHARE) > maxBytes);
-        } else if (shapes.isInGang(output.shuffle, first) && cache.slowDisks.include(output.disk)) {
-            range = slowRun(output, first, nowNanos);
         } else if (shapes.isInGang(output.shuffle, first) && doAllGangsFit()) {
             range = shapes.spare(output, first, true);
             range = range.sizeBytes() <= roomBytes(1 - EARLIER_SHARE) ? range : null;

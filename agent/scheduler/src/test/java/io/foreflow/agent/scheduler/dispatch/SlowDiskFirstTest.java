@@ -73,18 +73,6 @@ class SlowDiskFirstTest {
     }
 
     @Test
-    void aSlowDiskReadsEachFileInFewRunsWhileSeveralShufflesShareIt() {
-        List<Stage> stages = IntStream.range(0, 3)
-                .mapToObj(shuffle -> new Stage(write(shuffle, 0, 15)))
-                .toList();
-        long readsBefore = host.scheduler.disks().get(0).reads();
-
-        assertThat(host.runUntil(() -> stages.stream().filter(Stage::hasEnded).count() == 3, 60))
-                .isTrue();
-        assertThat(host.scheduler.disks().get(0).reads() - readsBefore).isLessThanOrEqualTo(15 * 4);
-    }
-
-    @Test
     void aLoneReducerHasNoMoreReadOfASlowDiskThanTheKernelWouldRead() {
         long bytesBefore = host.deviceBytes(0);
         Reader lone = host.new Reader(FAST);
